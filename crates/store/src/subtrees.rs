@@ -1,31 +1,30 @@
 //! Hashing many small subtrees at once, from their leaves.
 //!
-//! All of them are split level by level from the top, and then hashed level by level from the
-//! bottom. The nodes of a level never depend on one another, so they fill the vector lanes. Paths
-//! are random, so a branch on the shape of a subtree would often be mispredicted, and there is next
-//! to none.
+//! Each two neighbouring leaves part at one node, their *fork*, whose depth is the bits that they
+//! share. The forks of all the subtrees are sorted by depth, and hashed from the deepest up, together
+//! with the nodes that have only one child. The nodes of a depth never depend on one another, so they
+//! fill the vector lanes. Paths are random, so a branch on the shape of a subtree would often be
+//! mispredicted, and there is next to none.
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use rootbook_hash::{Digest, Lanes};
 use rootbook_protocol::{Hash, Path, Subtree};
 
 use crate::prefetch::{CALL, Prefetcher};
-use crate::prefix::PATH_BITS;
+use crate::prefix::{PATH_BITS, digit, shared_bits};
 use crate::tree::EMPTY;
 
-/// Up to this many leaves are split by looking at each.
-const FEW: usize = 4;
-
-/// A node with two leaves or more.
-#[derive(Clone, Copy, Default)]
-struct Node {
-    start: u32,
-    end: u32,
-    depth: u32,
-    /// Where its hash goes.
+/// A leaf, as the first or last of those under a node that has no parent yet.
+#[derive(Clone, Copy)]
+struct End {
+    /// The leaf at the other end.
+    other: u32,
+    /// Only for the first: where the node's hash is.
     slot: u32,
+    /// The depth just below the fork before the leaf and after it, or else that of its subtree.
+    before: u16,
+    after: u16,
 }
 
 /// The subtree at `depth` over some leaves, whose `paths` rise.
@@ -35,74 +34,151 @@ pub fn hash_all(lanes: Lanes, paths: &[Path], leaves: &[Digest], depth: u32) -> 
     Subtree { hash, count: paths.len() as u64 }
 }
 
-/// The hash of each subtree, which is given as a range of the leaves and a depth.
-pub fn hash_each(
+/// The hash of each subtree, which is given as a depth and a range of the leaves. No two overlap.
+pub fn hash_each<K: Key>(
     lanes: Lanes,
-    paths: &[Path],
+    keys: &[K],
     leaves: &[Digest],
-    subtrees: impl IntoIterator<Item = (Range<usize>, u32), IntoIter: ExactSizeIterator>,
+    subtrees: impl IntoIterator<Item = (Range<usize>, u32)>,
     ahead: &mut Prefetcher,
 ) -> Vec<Digest> {
-    let subtrees = subtrees.into_iter();
-    let tops = subtrees.len();
-    // The results come first, and then each node's two children.
-    let mut hashes = Vec::with_capacity(tops + 3 * leaves.len());
-    let (mut nodes, mut count) = (Vec::with_capacity(tops + 2 * leaves.len()), 0);
-    // Gives the hash of a subtree of under two leaves, and lists any other.
-    let visit = |nodes: &mut [Node],
-                 count: &mut usize,
-                 leaf: Range<usize>,
-                 depth: u32,
-                 slot: usize| {
-        let (start, end) = (leaf.start as u32, leaf.end as u32);
-        nodes[*count] = Node { start, end, depth, slot: slot as u32 };
-        // Only damage repeats a path, and it shows as a wrong hash.
-        *count += usize::from((end - start > 1) & (depth < PATH_BITS));
-        *select_unpredictable(end - start == 1, leaves.get(leaf.start).unwrap_or(&EMPTY), &EMPTY)
-    };
-    nodes.resize(tops, Node::default());
-    let top = |(slot, (range, depth))| visit(&mut nodes, &mut count, range, depth, slot);
-    hashes.extend(subtrees.enumerate().map(top));
-
-    let mut levels = Vec::with_capacity(16);
-    let mut level = 0..count;
-    while !level.is_empty() {
-        nodes.resize(count + 2 * level.len(), Node::default());
-        for at in level.clone() {
-            let Node { start, end, depth, .. } = nodes[at];
-            let (start, end, slot) = (start as usize, end as usize, hashes.len());
-            let split = start + zeros_at(&paths[start..end], depth);
-            let left = visit(&mut nodes, &mut count, start..split, depth + 1, slot);
-            let right = visit(&mut nodes, &mut count, split..end, depth + 1, slot + 1);
-            hashes.extend([left, right]);
+    let subtrees = Vec::from_iter(subtrees);
+    let (mut ends, forks, depths) = find_forks(keys, &subtrees);
+    // The empty hash comes first, then the leaves, and then each node as it is hashed.
+    let mut hashes = Vec::with_capacity(1 + 3 * leaves.len());
+    hashes.push(EMPTY);
+    hashes.extend_from_slice(leaves);
+    let mut children: Vec<[u32; 2]> = Vec::with_capacity(forks.len() / 2);
+    // The first leaves of the nodes that are their parents' only children.
+    let mut alone = vec![0; forks.len() + 1];
+    let mut alone_count = 0;
+    let mut pairs = [[EMPTY; 2]; CALL];
+    let top = subtrees.iter().map(|(_, depth)| *depth).min().unwrap_or(0);
+    let mut hashed = 0;
+    for depth in (top..depths.len() as u32).rev() {
+        let here = &forks[hashed..depths[depth as usize] as usize];
+        hashed += here.len();
+        let lifted = std::mem::take(&mut alone_count);
+        let first_slot = hashes.len();
+        children.resize(lifted + here.len(), [0; 2]);
+        let mut add = |at: usize, first: usize, ends: &mut [End], alone: &mut [u32]| {
+            ends[first].slot = (first_slot + at) as u32;
+            let below_parent = ends[first].before.max(ends[ends[first].other as usize].after);
+            alone[alone_count] = first as u32;
+            alone_count += usize::from(u32::from(below_parent) < depth);
+        };
+        let (of_lifted, of_forks) = children.split_at_mut(lifted);
+        for (at, children) in of_lifted.iter_mut().enumerate() {
+            let first = alone[at] as usize;
+            let (slot, side) = (ends[first].slot, keys[first].bit(depth));
+            *children = [slot * (1 - side), slot * side];
+            add(at, first, &mut ends, &mut alone);
         }
-        levels.push(level.clone());
-        level = level.end..count;
-    }
+        for ((at, children), &fork) in (lifted..).zip(of_forks).zip(here) {
+            let right = ends[fork as usize + 1];
+            let first = ends[fork as usize].other;
+            *children = [ends[first as usize].slot, right.slot];
+            ends[first as usize].other = right.other;
+            ends[right.other as usize].other = first;
+            add(at, first as usize, &mut ends, &mut alone);
+        }
 
-    let mut digests = [EMPTY; CALL];
-    for level in levels.into_iter().rev() {
-        for call in ahead.calls(level.len()) {
-            let (digests, call) =
-                (&mut digests[..call.len()], level.start + call.start..level.start + call.end);
-            lanes.inner_nodes(&hashes[tops..].as_chunks().0[call.clone()], digests);
-            for (node, digest) in nodes[call].iter().zip(digests) {
-                hashes[node.slot as usize] = *digest;
+        hashes.resize(first_slot + children.len(), EMPTY);
+        for call in ahead.calls(children.len()) {
+            for (pair, [left, right]) in pairs.iter_mut().zip(&children[call.clone()]) {
+                *pair = [hashes[*left as usize], hashes[*right as usize]];
             }
+            lanes.inner_nodes(&pairs[..call.len()], &mut hashes[first_slot..][call]);
         }
     }
-    hashes.truncate(tops);
-    hashes
+    let hash = |(leaves, _): &(Range<usize>, u32)| match leaves.is_empty() {
+        true => EMPTY,
+        false => hashes[ends[leaves.start].slot as usize],
+    };
+    subtrees.iter().map(hash).collect()
 }
 
-/// How many of these paths, which agree before `depth`, go left there.
-#[inline]
-fn zeros_at(paths: &[Path], depth: u32) -> usize {
-    let goes_left = |path: &Path| path.0[depth as u8 as usize / 8] & (0x80 >> (depth % 8)) == 0;
-    if paths.len() > FEW {
-        return paths.partition_point(goes_left);
+/// Each leaf as a node by itself; the leaves that a fork follows, deepest fork first; and where
+/// those of each depth end.
+fn find_forks<K: Key>(
+    keys: &[K],
+    subtrees: &[(Range<usize>, u32)],
+) -> (Vec<End>, Vec<u32>, Vec<u32>) {
+    // For each leaf, the depth just below the fork that follows it. Only damage repeats a key, and
+    // it shows as a wrong hash.
+    let below = |pair: &[K]| pair[0].shared_bits(&pair[1]).min(K::BITS - 1) as u16 + 1;
+    let mut belows = Vec::with_capacity(keys.len());
+    belows.extend(keys.windows(2).map(below));
+    belows.resize(keys.len(), 0);
+    let mut ends = Vec::with_capacity(keys.len());
+    let mut before = 0;
+    ends.extend((0..).zip(&belows).map(|(at, &after)| End {
+        other: at,
+        slot: at + 1,
+        before: std::mem::replace(&mut before, after),
+        after,
+    }));
+    let mut covered = 0;
+    let mut rising = Vec::from_iter(subtrees.iter().filter(|(leaves, _)| !leaves.is_empty()));
+    rising.sort_unstable_by_key(|(leaves, _)| leaves.start);
+    for (leaves, depth) in rising {
+        ends[leaves.start].before = *depth as u16;
+        ends[leaves.end - 1].after = *depth as u16;
+        if covered < leaves.start {
+            belows[covered..leaves.start].fill(0);
+        }
+        belows[leaves.end - 1] = 0;
+        covered = leaves.end;
     }
-    let zeros: usize =
-        (0..FEW).map(|at| usize::from(goes_left(&paths[at.min(paths.len() - 1)]))).sum();
-    zeros.min(paths.len())
+    belows.truncate(covered);
+
+    // A counting sort, in which the leaves with no fork come last.
+    let mut places = vec![0; usize::from(belows.iter().copied().max().unwrap_or(0)) + 1];
+    belows.iter().for_each(|&below| places[usize::from(below)] += 1);
+    places.iter_mut().rev().fold(0, |start, place| start + std::mem::replace(place, start));
+    let mut forks = vec![0; belows.len()];
+    for (at, &below) in (0..).zip(&belows) {
+        let place: &mut u32 = &mut places[usize::from(below)];
+        forks[*place as usize] = at;
+        *place += 1;
+    }
+    places.remove(0);
+    (ends, forks, places)
+}
+
+/// What places a leaf: its path, or enough bits of it.
+pub trait Key {
+    const BITS: u32;
+
+    /// [`Self::BITS`] if they are equal.
+    fn shared_bits(&self, other: &Self) -> u32;
+    fn bit(&self, depth: u32) -> u32;
+}
+
+impl Key for Path {
+    const BITS: u32 = PATH_BITS;
+
+    #[inline]
+    fn shared_bits(&self, other: &Self) -> u32 {
+        shared_bits(self, other).unwrap_or(PATH_BITS)
+    }
+
+    #[inline]
+    fn bit(&self, depth: u32) -> u32 {
+        digit(self, depth, 1) as u32
+    }
+}
+
+impl Key for u32 {
+    const BITS: u32 = u32::BITS;
+
+    #[inline]
+    fn shared_bits(&self, other: &Self) -> u32 {
+        (self ^ other).leading_zeros()
+    }
+
+    #[inline]
+    fn bit(&self, depth: u32) -> u32 {
+        self << depth >> 31
+    }
 }
