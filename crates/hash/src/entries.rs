@@ -2,8 +2,8 @@
 //!
 //! The forms that end in `_into` fill a slice as long as their input, and allocate nothing.
 
+use rootbook_protocol::{Amount, Tag, ValueHash};
 use rootbook_protocol::{AssetIndex, AssetList, BlindRecord, OpenRecord, Path, Record};
-use rootbook_protocol::{Tag, ValueHash};
 
 use crate::messages::GROUP;
 use crate::{Digest, Lanes};
@@ -29,6 +29,11 @@ pub trait Hashable: Record {
 
     /// The record that deletes this one's entry.
     fn deleted(self) -> Self;
+
+    fn as_open(&self) -> Option<&OpenRecord>;
+
+    /// The same entry with another amount. `None` in the blind form.
+    fn with_amount(self, amount: Amount) -> Option<Self>;
 
     fn paths(lanes: Lanes, records: &[Self]) -> Vec<Path> {
         let mut paths = vec![[0; 32]; records.len()];
@@ -79,6 +84,16 @@ impl Hashable for OpenRecord {
     fn deleted(self) -> Self {
         Self { amount: Default::default(), ..self }
     }
+
+    #[inline]
+    fn as_open(&self) -> Option<&OpenRecord> {
+        Some(self)
+    }
+
+    #[inline]
+    fn with_amount(self, amount: Amount) -> Option<Self> {
+        Some(Self { amount, ..self })
+    }
 }
 
 impl Hashable for BlindRecord {
@@ -100,6 +115,16 @@ impl Hashable for BlindRecord {
 
     fn deleted(self) -> Self {
         Self { value_hash: ValueHash::ZERO, ..self }
+    }
+
+    #[inline]
+    fn as_open(&self) -> Option<&OpenRecord> {
+        None
+    }
+
+    #[inline]
+    fn with_amount(self, _: Amount) -> Option<Self> {
+        None
     }
 }
 

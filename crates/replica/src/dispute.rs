@@ -31,7 +31,9 @@ impl<R: StoredRecord> Replica<R> {
         mismatches: &[(usize, Mismatch)],
     ) -> Result<(), Box<Evidence>> {
         for (slice, mismatch) in mismatches {
-            if let Mismatch::Differs = mismatch
+            if let Mismatch::Crowded = mismatch {
+                continue;
+            } else if let Mismatch::Differs = mismatch
                 && let Some(evidence) = self.build_evidence(feed, batch, *slice).await
             {
                 return Err(Box::new(evidence));
@@ -53,8 +55,9 @@ impl<R: StoredRecord> Replica<R> {
         if R::FORM == Form::Open && slice_totals.blinder.is_none() {
             slice_totals.blinder = fetch_blinder(feed, &before, slice.number()).await;
         }
-        let (tree, batch, keyring) = (slice.reader(), batch.clone(), feed.keyring());
+        let (tree, batch, keyring) = (slice.handle(), batch.clone(), feed.keyring());
         let job = move || {
+            let tree = tree.provable(&batch.assets).ok()?;
             let dispute = dispute(&tree, &slice_totals, &before, &batch).ok()?;
             let evidence = Evidence::BadSlice(Box::new(dispute));
             confirm(&evidence, &keyring).map(|_| evidence)

@@ -10,7 +10,8 @@
 //! | An auditor's or proof server's [`Follower`], which replays deltas | `follower`, `replay` |
 //! | Telling a wrong batch from damage of our own | `dispute`, `comparison` |
 //! | Proofs and snapshot pieces | `reader`, `pieces` |
-//! | Compaction and scrubbing | `upkeep` |
+//! | Compaction, logs and scrubbing | `upkeep` |
+//! | Moving an auditor's slices between leaves and records | `refit` |
 //!
 //! # Invariants
 //!
@@ -28,8 +29,11 @@ mod comparison;
 mod dispute;
 mod follower;
 mod genesis;
+mod handle;
 mod pieces;
 mod reader;
+mod refit;
+mod refits;
 mod replay;
 mod replica;
 mod restore;
@@ -54,6 +58,7 @@ pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
 pub use restore::RestoreError;
+pub use rootbook_store::LeafSettings;
 pub use segments::{oldest_segment, segment_name};
 pub use settings::{Hashing, Settings};
 pub use stage::{

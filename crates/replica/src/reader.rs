@@ -12,12 +12,13 @@ use tokio::sync::watch;
 
 use crate::batch_info::BatchInfo;
 use crate::compaction::Compaction;
+use crate::handle::Handle;
 use crate::totals::StoredRecord;
 
 /// What readers see. The writer swaps in a new one for each batch.
 pub(crate) struct View<R> {
     /// Consecutive slices, never none.
-    pub slices: Vec<rootbook_store::Reader<R>>,
+    pub slices: Vec<Handle<R>>,
     /// Consecutive batches, never none.
     pub infos: Vec<Arc<BatchInfo>>,
 }
@@ -27,8 +28,12 @@ impl<R: StoredRecord> View<R> {
         self.infos[0].batch()..=self.infos[self.infos.len() - 1].batch()
     }
 
-    fn slice(&self, slice: usize) -> Option<&rootbook_store::Reader<R>> {
+    fn handle(&self, slice: usize) -> Option<&Handle<R>> {
         self.slices.get(slice.checked_sub(self.slices[0].slice())?)
+    }
+
+    fn slice(&self, slice: usize) -> Option<&rootbook_store::Reader<R>> {
+        self.handle(slice)?.records()
     }
 }
 
@@ -105,19 +110,23 @@ impl<R: StoredRecord> Reader<R> {
 
     /// The batch of the oldest segment: a restart replays the deltas after it.
     pub fn oldest_segment(&self) -> Option<BatchNumber> {
-        self.0.view.load().as_ref()?.slices.iter().map(|slice| slice.segment_batch()).min()
+        self.0.view.load().as_ref()?.slices.iter().map(Handle::written_batch).min()
     }
 
     /// The [row](rootbook_store::Pinned::row) of each slice that it holds, if all have one for `batch`.
     pub fn cells(&self, batch: BatchNumber) -> Option<Vec<Vec<Hash>>> {
         let view = self.0.view.load_full()?;
-        view.slices.iter().map(|slice| Some(slice.pin(batch).ok()?.row()?.to_vec())).collect()
+        view.slices
+            .iter()
+            .map(|slice| Some(slice.records()?.pin(batch).ok()?.row()?.to_vec()))
+            .collect()
     }
 
     /// For fault tests: see [`rootbook_store::Reader::flip_bit`].
     pub fn flip_bit(&self, path: &Path, levels: usize, bit: usize) {
         let slice = self.newest().map(|newest| newest.info().header().slicing.slice_of(path));
-        if let Some(tree) = slice.and_then(|slice| self.slice(slice)) {
+        let view = self.0.view.load();
+        if let Some(tree) = slice.and_then(|slice| view.as_ref()?.handle(slice)) {
             tree.flip_bit(path, levels, bit);
         }
     }

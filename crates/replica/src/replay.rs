@@ -8,7 +8,9 @@ use rootbook_feed::{Batch, ShortSlice};
 use rootbook_hash::Lanes;
 use rootbook_io::Lane;
 use rootbook_io::trace::Meter;
-use rootbook_protocol::{Blinder, Digest, Form, Path, SliceHead, decode_slice, encode_slice};
+use rootbook_protocol::{
+    Blinder, Digest, Form, Leaf, Path, SliceHead, ValueHash, decode_slice, encode_slice,
+};
 use rootbook_store::{Change, Damage, Error};
 
 use crate::Replica;
@@ -22,12 +24,16 @@ pub enum Mismatch {
     Damaged(Damage),
     #[error("replay does not give what the ledger signed")]
     Differs,
+    /// Nothing is known to be wrong, but only the slice's records can replay it.
+    #[error("its paths crowd together too much for leaves")]
+    Crowded,
 }
 
 impl From<Error> for Mismatch {
     fn from(error: Error) -> Self {
         match error {
             Error::Damaged(damage) => Self::Damaged(damage),
+            Error::Crowded => Self::Crowded,
             _ => Self::Differs,
         }
     }
@@ -47,7 +53,10 @@ impl<R: StoredRecord> Replica<R> {
         let is_due =
             move |slice: &Slice<R>| slice.staged_batch() == parent && slice.number() < arrived;
         let staged = self.stage_each(is_due, move |slice| replay_slice(slice, &batch, lanes)).await;
-        staged.inspect_err(|_| self.discard_after(parent))
+        staged.inspect_err(|mismatches| {
+            self.discard_after(parent);
+            self.doubt_leaves(parent + 1, mismatches);
+        })
     }
 
     /// Runs `stage` on the slices that are due, in parallel.
@@ -78,7 +87,9 @@ fn replay_slice<R: StoredRecord>(
 ) -> Result<(), Mismatch> {
     let (number, signed) = (slice.number(), &batch.published.table[slice.number()]);
     let bytes = batch.slice(number).expect("every slice that is due was fetched");
-    let changes = if batch.short.contains(&number) {
+    let blind = if batch.short.contains(&number) {
+        // Leaves have no paths to expand it with.
+        require(!slice.has_leaves())?;
         let short = ShortSlice::decode::<R>(lanes, bytes).ok_or(Mismatch::Differs)?;
         let mut scratch = Vec::new();
         let expand = |index, old: Option<&R>| short.expand(index, old, &mut scratch);
@@ -87,15 +98,35 @@ fn replay_slice<R: StoredRecord>(
         let blinder = short.head.blinder.unwrap_or(Blinder::ZERO);
         let plain = encode_slice(batch.number(), number, blinder, changes.iter().map(|it| it.new));
         require(Digest::of(&plain) == signed.digest(R::FORM))?;
-        changes
+        blind_digest(slice, changes.iter().map(|it| (it.path, it.value_hash)))
     } else {
         // The feed has checked these bytes against their digest.
         let (head, records) = decode_slice::<R>(bytes).map_err(|_| Mismatch::Differs)?;
         let records: Vec<_> = records.collect();
-        stage(slice, batch, head, &R::paths(lanes, &records), &[], |index, _| Some(records[index]))?
+        if slice.has_leaves() {
+            require((head.batch, head.slice) == (batch.number(), number))?;
+            let encoded = bytes.slice(R::FORM.head_bytes()..);
+            let replayed = slice.stage_in_leaves(&batch.assets, head.blinder, &records, encoded)?;
+            require(replayed.is_strict)?;
+            blind_digest(slice, replayed.paths.into_iter().zip(replayed.value_hashes))
+        } else {
+            let paths = R::paths(lanes, &records);
+            let changes = stage(slice, batch, head, &paths, &[], |index, _| Some(records[index]))?;
+            blind_digest(slice, changes.iter().map(|it| (it.path, it.value_hash)))
+        }
     };
     require(slice.matches(signed))?;
-    require(R::FORM == Form::Blind || Digest::of(&slice.encode_blind(&changes)) == signed.blind)
+    require(blind.is_none_or(|blind| blind == signed.blind))
+}
+
+/// Of the blind form of the newest staged batch's changes, unless that is the form that it took.
+fn blind_digest<R: StoredRecord>(
+    slice: &Slice<R>,
+    changes: impl ExactSizeIterator<Item = (Path, ValueHash)>,
+) -> Option<Digest> {
+    let leaves = changes.map(|(path, value_hash)| Leaf { path, value_hash });
+    let encode = || encode_slice(slice.staged_batch(), slice.number(), Blinder::ZERO, leaves);
+    (R::FORM == Form::Open).then(|| Digest::of(&encode()))
 }
 
 /// Stages a slice's records, each of which must change its entry.

@@ -8,12 +8,13 @@ use rootbook_protocol::{
     AssetList, BatchNumber, OpenRecord, Published, Secret, SignedHeader, SliceRange, SliceSummary,
     Totals,
 };
-use rootbook_store::Store;
+use rootbook_store::{Engine, LeafSettings, Store};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::batch_info::BatchInfo;
 use crate::reader::View;
+use crate::refits::Refits;
 use crate::slice::Slice;
 use crate::stage::{Hurry, Open};
 use crate::totals::{SliceTotals, StoredRecord, count_in};
@@ -41,6 +42,9 @@ pub struct Replica<R = OpenRecord> {
     /// without the piece that it failed to get.
     pub(crate) failed_fetches: usize,
     pub(crate) has_tried_caches: bool,
+    /// Only an auditor has any.
+    pub(crate) leaf_settings: Option<LeafSettings>,
+    pub(crate) refits: Refits,
 }
 
 #[derive(Clone)]
@@ -73,6 +77,8 @@ impl<R: StoredRecord> Replica<R> {
             hurry: Hurry::default(),
             failed_fetches,
             has_tried_caches: false,
+            leaf_settings: None,
+            refits: Refits::default(),
         }
     }
 
@@ -90,6 +96,7 @@ impl<R: StoredRecord> Replica<R> {
         let opened = host.workers.map(Vec::from_iter(range.slices()), |slice| {
             let mut totals = Totals::default();
             let tree = store.open(slice, &info.assets, |records| count_in(&mut totals, records));
+            let tree = tree.map(Engine::Records);
             tree.map(|tree| (slice, Slice::new(tree, SliceTotals::new(totals, None), info.clone())))
         });
         let slices = opened.into_iter().collect::<Result<_, _>>()?;
@@ -178,7 +185,7 @@ impl<R: StoredRecord> Replica<R> {
 
     /// Lets readers see the batches that every slice retains.
     pub(crate) fn show(&mut self) -> Pinned<R> {
-        let slices: Vec<_> = self.slices.values().map(Slice::reader).collect();
+        let slices: Vec<_> = self.slices.values().map(Slice::handle).collect();
         let oldest = slices
             .iter()
             .map(|slice| *slice.retained().start())

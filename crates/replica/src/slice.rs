@@ -4,16 +4,17 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use rootbook_protocol::{AssetList, Blinder, Leaf, Path, SliceSummary, Subtree, Totals};
-use rootbook_protocol::{BatchNumber, encode_slice};
-use rootbook_store::{ApplyError, Change, Error};
+use bytes::Bytes;
+use rootbook_protocol::{AssetList, BatchNumber, Blinder, Path, SliceSummary, Subtree, Totals};
+use rootbook_store::{ApplyError, Change, Choice, Engine, Error, Replayed};
 
 use crate::batch_info::BatchInfo;
+use crate::handle::Handle;
 use crate::totals::{SliceTotals, StoredRecord, count_changes};
 
 pub struct Slice<R> {
     number: usize,
-    tree: rootbook_store::Slice<R>,
+    tree: Engine<R>,
     /// The newest published batch, against which the slice has been checked.
     info: Arc<BatchInfo>,
     /// At that batch, then at each staged one.
@@ -21,14 +22,12 @@ pub struct Slice<R> {
 }
 
 impl<R: StoredRecord> Slice<R> {
-    pub fn new(
-        tree: rootbook_store::Slice<R>,
-        slice_totals: SliceTotals,
-        info: Arc<BatchInfo>,
-    ) -> Self {
+    pub fn new(tree: Engine<R>, slice_totals: SliceTotals, info: Arc<BatchInfo>) -> Self {
         assert_eq!(tree.batch(), info.batch());
-        tree.note_published(slice_totals.clone());
-        Self { number: tree.reader().slice(), tree, info, slice_totals: [slice_totals].into() }
+        if let Engine::Records(tree) = &tree {
+            tree.note_published(slice_totals.clone());
+        }
+        Self { number: Handle::of(&tree).slice(), tree, info, slice_totals: [slice_totals].into() }
     }
 
     pub fn number(&self) -> usize {
@@ -49,8 +48,35 @@ impl<R: StoredRecord> Slice<R> {
         self.tree.batch()
     }
 
-    pub fn reader(&self) -> rootbook_store::Reader<R> {
-        self.tree.reader()
+    pub fn handle(&self) -> Handle<R> {
+        Handle::of(&self.tree)
+    }
+
+    pub fn has_leaves(&self) -> bool {
+        matches!(self.tree, Engine::Leaves(_))
+    }
+
+    /// What its leaves take, if it has those.
+    pub fn leaf_bytes(&self) -> u64 {
+        if let Engine::Leaves(leaves) = &self.tree { leaves.memory_bytes() } else { 0 }
+    }
+
+    pub fn suits_its_size(&self) -> bool {
+        self.tree.suits_its_size()
+    }
+
+    /// See [`Engine::refitted`].
+    pub fn refitted(mut self, choice: Choice) -> Result<Self, Error> {
+        let totals = self.slice_totals.pop_back().expect("the published batch has totals");
+        assert!(self.slice_totals.is_empty(), "nothing is staged");
+        Ok(Self::new(self.tree.refitted(choice, &self.info.assets)?, totals, self.info))
+    }
+
+    fn records(&mut self) -> &mut rootbook_store::Slice<R> {
+        match &mut self.tree {
+            Engine::Records(tree) => tree,
+            Engine::Leaves(_) => unreachable!("leaves take only whole records"),
+        }
     }
 
     /// At the newest batch, staged or published.
@@ -81,20 +107,39 @@ impl<R: StoredRecord> Slice<R> {
     ) -> Result<Vec<Change<R>>, Error> {
         let resolver = |index, old: Option<&R>| Ok::<_, Infallible>(resolve(index, old));
         let batch = self.tree.batch() + 1;
-        let applied = self.tree.apply_truncated(batch, assets, paths, truncated, resolver);
+        let applied = self.records().apply_truncated(batch, assets, paths, truncated, resolver);
         let changes = applied.map_err(|ApplyError::Store(error)| error)?.changes;
         self.close(changes.iter().map(|change| (change.old, change.new)), blinder);
         Ok(changes)
     }
 
+    /// [`Self::stage`] for a slice that [has leaves](Self::has_leaves), from `records` that are also
+    /// given `encoded`.
+    pub fn stage_in_leaves(
+        &mut self,
+        assets: &AssetList,
+        blinder: Option<Blinder>,
+        records: &[R],
+        encoded: Bytes,
+    ) -> Result<Replayed<R>, Error> {
+        let Engine::Leaves(leaves) = &mut self.tree else { unreachable!("it has leaves") };
+        let replayed = leaves.apply(assets, records, encoded)?;
+        let totals = self.slice_totals().replacing(&replayed.replaced, records, blinder);
+        self.slice_totals.push_back(totals);
+        Ok(replayed)
+    }
+
     /// Starts the next batch with no changes. Its totals follow at [`Self::close_at`].
     pub fn open(&mut self, assets: &AssetList) -> Result<(), Error> {
-        self.tree.apply_records(self.tree.batch() + 1, assets, &[]).map(drop)
+        let batch = self.tree.batch() + 1;
+        self.records().apply_records(batch, assets, &[]).map(drop)
     }
 
     /// Starts the reads from disk that changing these paths will need, and does not wait for them.
     pub fn start_reading(&self, paths: &[Path]) {
-        self.tree.start_reading(paths);
+        if let Engine::Records(tree) = &self.tree {
+            tree.start_reading(paths);
+        }
     }
 
     /// Changes the open batch as [`Self::stage`] would. `None` removes an entry.
@@ -105,7 +150,7 @@ impl<R: StoredRecord> Slice<R> {
         mut resolve: impl FnMut(usize, Option<&R>) -> Option<R>,
     ) -> Result<Vec<Change<R>>, Error> {
         let resolver = |index, old: Option<&R>| Ok::<_, Infallible>(resolve(index, old));
-        let applied = self.tree.amend(assets, paths, resolver);
+        let applied = self.records().amend(assets, paths, resolver);
         Ok(applied.map_err(|ApplyError::Store(error)| error)?.changes)
     }
 
@@ -134,8 +179,14 @@ impl<R: StoredRecord> Slice<R> {
         blinder: Option<Blinder>,
         records: &[R],
     ) -> Result<(), Error> {
+        if let Engine::Leaves(leaves) = &mut self.tree {
+            let (last, replayed) = leaves.apply_merged(batch, assets, records)?;
+            let totals = self.slice_totals().replacing(&replayed.replaced, &last, blinder);
+            self.slice_totals.push_back(totals);
+            return Ok(());
+        }
         let mut totals = Totals::clone(&self.slice_totals().totals);
-        self.tree.apply_merged(batch, assets, records, |changes| {
+        self.records().apply_merged(batch, assets, records, |changes| {
             count_changes(&mut totals, changes.iter().map(|change| (change.old, change.new)));
         })?;
         self.slice_totals.push_back(SliceTotals::new(totals, blinder));
@@ -156,12 +207,6 @@ impl<R: StoredRecord> Slice<R> {
         }
     }
 
-    /// The blind form of the newest staged batch's changes.
-    pub fn encode_blind(&self, changes: &[Change<R>]) -> Vec<u8> {
-        let leaf = |change: &Change<R>| Leaf { path: change.path, value_hash: change.value_hash };
-        encode_slice(self.tree.batch(), self.number, Blinder::ZERO, changes.iter().map(leaf))
-    }
-
     pub fn discard_after(&mut self, batch: BatchNumber) {
         self.tree.discard_after(batch);
         self.slice_totals.truncate(batch.saturating_since(self.batch()).saturating_add(1) as usize);
@@ -171,8 +216,14 @@ impl<R: StoredRecord> Slice<R> {
     pub fn publish(&mut self, info: &Arc<BatchInfo>) {
         assert!(info.batch() > self.batch(), "batches are published in order");
         self.slice_totals.pop_front();
-        self.tree.publish_noted(self.slice_totals[0].clone());
-        assert_eq!(self.tree.published_batch(), info.batch(), "it was the oldest staged");
+        let published = match &mut self.tree {
+            Engine::Records(tree) => {
+                tree.publish_noted(self.slice_totals[0].clone());
+                tree.published_batch()
+            }
+            Engine::Leaves(leaves) => leaves.publish(),
+        };
+        assert_eq!(published, info.batch(), "it was the oldest staged");
         self.info = info.clone();
     }
 }

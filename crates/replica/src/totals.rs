@@ -2,28 +2,9 @@
 
 use std::sync::Arc;
 
-use rootbook_hash::Hashable;
-use rootbook_protocol::{BlindRecord, Blinder, Digest, Encoded, Form, OpenRecord, Reader, Totals};
+pub use rootbook_hash::Hashable as StoredRecord;
+use rootbook_protocol::{Blinder, Digest, Encoded, Form, Reader, Totals};
 use rootbook_store::Note;
-
-/// The kind of record that a replica keeps.
-pub trait StoredRecord: Hashable {
-    fn as_open(&self) -> Option<&OpenRecord>;
-}
-
-impl StoredRecord for OpenRecord {
-    #[inline]
-    fn as_open(&self) -> Option<&OpenRecord> {
-        Some(self)
-    }
-}
-
-impl StoredRecord for BlindRecord {
-    #[inline]
-    fn as_open(&self) -> Option<&OpenRecord> {
-        None
-    }
-}
 
 /// Counts records into `totals`. Blind ones add nothing.
 pub fn count_in<R: StoredRecord>(totals: &mut Totals, records: &[R]) {
@@ -67,6 +48,18 @@ impl SliceTotals {
         let mut totals = Totals::clone(&self.totals);
         count_changes(&mut totals, changes);
         Self::new(totals, blinder)
+    }
+
+    /// After `records` have taken the place of those that were `replaced`.
+    pub fn replacing<R: StoredRecord>(
+        &self,
+        replaced: &[R],
+        records: &[R],
+        blinder: Option<Blinder>,
+    ) -> Self {
+        // Sums do not care which old record goes with which new one.
+        let changes = records.iter().enumerate().map(|(at, new)| (replaced.get(at).copied(), *new));
+        self.after(changes, blinder)
     }
 
     /// What the slice table holds, if the blinder is known.

@@ -86,10 +86,7 @@ impl Load {
 
 impl Budget {
     pub fn new(settings: &Settings, load: Load) -> Self {
-        let memory = match settings.memory_mib {
-            0 => u64::MAX,
-            mib => mib.saturating_mul(1 << 20),
-        };
+        let memory = settings.memory_bytes();
         // The rest is for the batch and the compaction under way, the role, and some page cache.
         let (heap, with_cache) = (memory / 4 * 3, memory / 8 * 7);
         let segment_bytes = load.entries * load.record_bytes;

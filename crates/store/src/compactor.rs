@@ -411,6 +411,9 @@ fn install<R: Hashable>(compaction: Compaction<R>) -> Result<Option<Retired<R>>,
     // Random reads leave a cold file cached in small pages, which writing over it would keep,
     // at the cost of more reads. And its freed pages are taken again at once.
     let spare = if base.is_cold { file.install().map(|()| None) } else { file.swap_in() }?;
+    if shared.store.keeping.is_some() {
+        shared.store.drop_log(shared.slice);
+    }
     let is_cold = shared.store.budget::<R>(piece.count()).is_cold;
     let segment = Arc::new(Segment::new(piece, index, target.changes, is_cold));
     shared.update(|state| {

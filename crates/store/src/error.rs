@@ -27,6 +27,9 @@ pub enum Error {
     /// Fetch a newer list of assets, or refuse the input.
     #[error("a record names asset {index}, which is not in the list")]
     UnknownAsset { index: u16 },
+    /// Open the slice with its records.
+    #[error("paths crowd together too much for a slice of leaves")]
+    Crowded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -48,6 +48,21 @@ impl<R: Copy> Entries<R> {
         self.paths.push(*path);
         self.records.push(*record);
     }
+
+    #[inline]
+    pub fn extend(&mut self, other: &Self, entries: Range<usize>) {
+        self.paths.extend_from_slice(&other.paths[entries.clone()]);
+        self.records.extend_from_slice(&other.records[entries]);
+    }
+}
+
+impl<R: Hashable> Entries<R> {
+    /// Replaces its entries with the `encoded` ones.
+    pub fn decode(&mut self, lanes: Lanes, encoded: &[u8]) {
+        self.records.clear();
+        self.records.extend(encoded.chunks_exact(R::BYTES).map(R::read));
+        self.paths = R::paths(lanes, &self.records);
+    }
 }
 
 /// One cell's bucket.

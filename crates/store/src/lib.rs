@@ -21,6 +21,10 @@
 //! changes no node. A proof (`prove`, `view`) reads the tree, corrects it from the undo records of
 //! later versions, and rehashes the records below the levels that those still have.
 //!
+//! A node that proves nothing can hold a slice as [`Leaves`] instead. Those have the same tree and
+//! hashing, but no overlay, index, undo records or cache, and their records go to a [`Log`] beside
+//! the segment. An [`Engine`] is either kind, and the rest of this page is about the first.
+//!
 //! # Invariants
 //!
 //! - No root or proof depends on the tree's depth, the memory or any other setting.
@@ -45,9 +49,12 @@ mod build;
 mod cache;
 mod compaction;
 mod compactor;
+mod engine;
 mod error;
 mod fetch;
+mod leaves;
 mod load;
+mod log;
 #[cfg(test)]
 mod loom_tests;
 #[cfg(test)]
@@ -77,8 +84,11 @@ mod words;
 
 pub use cache::{Note, Saved, Saver, Unusable};
 pub use compactor::{Compacted, Compactor};
+pub use engine::{Choice, Engine};
 pub use error::{ApplyError, Damage, Error, Flaw};
+pub use leaves::{LeafHandle, LeafSettings, Leaves, Replayed};
 pub use load::{Loaded, Loader, SubtreeHasher};
+pub use log::{Log, Merger, Stored};
 pub use reader::{Pinned, Reader};
 pub use rootbook_hash::Hashable;
 pub use scrub::Scrubber;

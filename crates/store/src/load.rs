@@ -1,6 +1,7 @@
 //! From sorted records to a segment, and from a segment to a slice.
 
 use std::marker::PhantomData;
+use std::ops::Deref;
 
 use rootbook_hash::{Digest, Hashable, Lanes};
 use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, Slicing, Subtree};
@@ -91,8 +92,8 @@ impl SubtreeHasher {
 
 /// Writes a new segment from sorted records. Dropping it leaves the folder as it was.
 pub struct Loader<R> {
-    store: Store,
-    writer: SegmentWriter,
+    pub(crate) store: Store,
+    pub(crate) writer: SegmentWriter,
     rising: Rising,
     record: PhantomData<R>,
 }
@@ -115,7 +116,7 @@ impl<R: Hashable> Loader<R> {
     }
 
     /// Builds the tree. The caller checks its subtree, and only then keeps it.
-    pub fn finish(self, assets: &AssetList) -> Result<Loaded<R>, Error> {
+    pub fn finish(self, assets: &AssetList) -> Result<Loaded<Slice<R>>, Error> {
         let (piece, file) = self.writer.finish()?;
         let budget = self.store.budget::<R>(piece.count());
         Ok(Loaded { slice: open(&self.store, budget, piece, assets, |_| {})?, file })
@@ -134,18 +135,22 @@ impl<R: Hashable> Loader<R> {
 }
 
 /// A slice whose segment is written but not yet in place. Dropping it leaves the folder as it was.
-pub struct Loaded<R> {
-    slice: Slice<R>,
-    file: FinishedSegment,
+pub struct Loaded<S> {
+    pub(crate) slice: S,
+    pub(crate) file: FinishedSegment,
 }
 
-impl<R: Hashable> Loaded<R> {
-    pub fn subtree(&self) -> Subtree {
-        self.slice.subtree()
-    }
+impl<S> Deref for Loaded<S> {
+    type Target = S;
 
+    fn deref(&self) -> &S {
+        &self.slice
+    }
+}
+
+impl<S> Loaded<S> {
     /// Durably puts the segment in place of any older one.
-    pub fn keep(self) -> Result<Slice<R>, Error> {
+    pub fn keep(self) -> Result<S, Error> {
         self.file.install()?;
         Ok(self.slice)
     }

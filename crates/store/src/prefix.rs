@@ -110,7 +110,7 @@ pub fn leading_word(path: &Path) -> u64 {
 }
 
 #[inline]
-fn halves(path: &Path) -> (u128, u128) {
+pub fn halves(path: &Path) -> (u128, u128) {
     let halves = path.0.as_chunks().0;
     (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }

@@ -108,9 +108,7 @@ impl<R: Hashable> Reader<R> {
     /// down the way to `path`, or in its cell if that comes sooner. Bits 0 to 255 are the
     /// node's hash, and later ones are in the head of the cell.
     pub fn flip_bit(&self, path: &Path, levels: usize, bit: usize) {
-        let tree = &self.shared.state().tree;
-        let level = levels.clamp(1, tree.grid.levels as usize);
-        tree.flip_bit(tree.grid.cell_of(path), level as u32, bit);
+        self.shared.state().tree.flip_bit(path, levels, bit);
     }
 }
 

@@ -31,6 +31,15 @@ pub struct Settings {
     pub cache_from_records: u64,
 }
 
+impl Settings {
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        match self.memory_mib {
+            0 => u64::MAX,
+            mib => mib.saturating_mul(1 << 20),
+        }
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {

@@ -156,6 +156,17 @@ impl<R: Hashable> Slice<R> {
         self.step(assets, Updates::exactly(paths), resolver)
     }
 
+    pub(crate) fn amend_records(
+        &mut self,
+        assets: &AssetList,
+        paths: &[Path],
+        records: &[R],
+    ) -> Result<Applied<R>, Error> {
+        Rising::within(self.shared.prefix).check(paths)?;
+        let stepped = self.step(assets, Updates::exactly(paths), setting(records));
+        stepped.map_err(|ApplyError::Store(error)| error)
+    }
+
     /// Asks the disk for what updates of these paths will read, without waiting. They may come in
     /// any order. It does nothing where the segment fits in memory.
     pub fn start_reading(&self, paths: &[Path]) {
@@ -197,8 +208,7 @@ impl<R: Hashable> Slice<R> {
         let mut later = paths.chunks(MERGED_STEP).skip(1);
         for (paths, records) in paths.chunks(MERGED_STEP).zip(records.chunks(MERGED_STEP)) {
             self.start_reading(later.next().unwrap_or_default());
-            let stepped = self.step(assets, Updates::exactly(paths), setting(records));
-            let stepped = stepped.map_err(|ApplyError::Store(error)| error);
+            let stepped = self.amend_records(assets, paths, records);
             inspect(&stepped.inspect_err(|_| self.discard_after(before))?.changes);
         }
         Ok(())

@@ -9,6 +9,7 @@ use rootbook_io::Disk;
 use rootbook_protocol::{SliceRange, Slicing};
 
 use crate::budget::{Budget, Load};
+use crate::leaves::Keeping;
 use crate::overlay::Overlay;
 use crate::prefix::Prefix;
 use crate::segment::{Piece, file_name};
@@ -21,7 +22,9 @@ pub struct Store {
     pub(crate) slicing: Slicing,
     /// How many slices share the memory.
     pub(crate) slices_held: u64,
+    pub(crate) first_slice: usize,
     pub(crate) settings: Settings,
+    pub(crate) keeping: Option<Arc<Keeping>>,
     pub(crate) lanes: Lanes,
     pub(crate) overlay_bytes: Arc<AtomicU64>,
 }
@@ -39,7 +42,9 @@ impl Store {
             disk,
             slicing,
             slices_held,
+            first_slice: held.first(),
             settings,
+            keeping: None,
             lanes: Lanes::fastest(),
             overlay_bytes: Arc::default(),
         }
@@ -97,17 +102,18 @@ impl Store {
 
     /// The budget for a slice of `count` entries, taking the others to be as large.
     pub(crate) fn budget<R: Hashable>(&self, count: u64) -> Budget {
-        let share = |batch: u64| (batch * self.slices_held).div_ceil(self.slicing.count() as u64);
+        let (memory_mib, slices) = self.left_for_records::<R>(count);
+        let share = |batch: u64| (batch * slices).div_ceil(self.slicing.count() as u64);
         let largest_batch = self.settings.largest_batch.min(u32::MAX.into());
         let load = Load {
-            slices: self.slices_held,
-            entries: count * self.slices_held,
+            slices,
+            entries: count * slices,
             record_bytes: R::BYTES as u64,
             change_bytes: Overlay::<R>::CHANGE_BYTES as u64,
             usual_batch: share(largest_batch.min(self.settings.usual_batch)),
             largest_batch: share(largest_batch),
         };
-        Budget::new(&self.settings, load)
+        Budget::new(&Settings { memory_mib, ..self.settings.clone() }, load)
     }
 }
 

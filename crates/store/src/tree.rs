@@ -5,9 +5,11 @@
 //! **tile** of about a page, so a path crosses few pages. A bottom tile also holds its cells'
 //! heads.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rootbook_hash::{Digest, Lanes};
+use rootbook_protocol::Path;
 
 use crate::prefetch::Prefetcher;
 use crate::prefix::Grid;
@@ -38,6 +40,18 @@ impl Head {
     #[inline]
     pub fn newest_change(self) -> u64 {
         self.0 >> 1
+    }
+
+    /// In a slice of leaves: of a bucket with `count` entries, fewer than 256, from `start` on.
+    #[inline]
+    pub fn of_bucket(start: usize, count: usize) -> Self {
+        Self::new((start as u64) << 8 | count as u64, count == 1)
+    }
+
+    #[inline]
+    pub fn bucket(self) -> Range<usize> {
+        let start = (self.0 >> 9) as usize;
+        start..start + usize::from((self.0 >> 1) as u8)
     }
 
     /// Whether it holds exactly one entry.
@@ -198,8 +212,10 @@ impl Tree {
         (pair[1 - side] == EMPTY && (hash == EMPTY || is_lone())).then_some(hash)
     }
 
-    /// Bits 0 to 255 are those of the hash at `level` above `cell`, and the rest the cell's head.
-    pub fn flip_bit(&self, cell: u32, level: u32, bit: usize) {
+    /// See [`Reader::flip_bit`](crate::Reader::flip_bit).
+    pub fn flip_bit(&self, path: &Path, levels: usize, bit: usize) {
+        let cell = self.grid.cell_of(path);
+        let level = levels.clamp(1, self.grid.levels as usize) as u32;
         let words = self.words(level, cell >> (self.grid.levels - level));
         words.get(bit / 64).unwrap_or(self.head_word(cell)).fetch_xor(1 << (bit % 64), Relaxed);
     }

@@ -3,7 +3,7 @@
 //! It is only ever reached as atomic words, so a read that races with a write gets old or new
 //! values, never undefined behaviour. [`state`](crate::state) says how readers tell which.
 
-use memmap2::{MmapOptions, MmapRaw};
+use memmap2::{MmapMut, MmapOptions, MmapRaw};
 
 use crate::sync::Word;
 
@@ -17,16 +17,7 @@ pub struct Lines(MmapRaw);
 
 impl Lines {
     pub fn new(count: usize) -> Self {
-        let bytes = count * size_of::<Line>();
-        // Linux aligns a map for huge pages if it is a whole number of them.
-        let is_large = bytes >= 4 * HUGE_PAGE_BYTES;
-        let bytes = if is_large { bytes.next_multiple_of(HUGE_PAGE_BYTES) } else { bytes };
-        let map = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
-        let map = map.expect("there is address space left");
-        // Every access is random, so on ordinary pages each would also miss the TLB.
-        #[cfg(target_os = "linux")]
-        let _best_effort = map.advise(memmap2::Advice::HugePage);
-        Self(map.into())
+        Self(zeroed(count * size_of::<Line>()).into())
     }
 
     #[inline]
@@ -37,6 +28,19 @@ impl Lines {
         // else has its address, so it is only ever reached as atomics.
         unsafe { std::slice::from_raw_parts(self.0.as_mut_ptr().cast(), count) }
     }
+}
+
+/// At least so many zeros, which take memory only once they are written.
+pub fn zeroed(bytes: usize) -> MmapMut {
+    // Linux aligns a map for huge pages if it is a whole number of them.
+    let is_large = bytes >= 4 * HUGE_PAGE_BYTES;
+    let bytes = if is_large { bytes.next_multiple_of(HUGE_PAGE_BYTES) } else { bytes };
+    let map = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
+    let map = map.expect("there is address space left");
+    // Every access is random, so on ordinary pages each would also miss the TLB.
+    #[cfg(target_os = "linux")]
+    let _best_effort = map.advise(memmap2::Advice::HugePage);
+    map
 }
 
 /// Starts to bring a cache line in, without waiting for it.

@@ -76,6 +76,8 @@ pub struct Shape {
     pub fold_cycle_batches: u64,
     /// Whether slices have caches to restart from, as only large ones do by default.
     pub has_caches: bool,
+    /// The size from which auditors hold a slice as leaves, as they do only large ones by default.
+    pub leaves_from_entries: u64,
     pub log_kept_entries: u64,
     pub archive_bytes: u64,
     pub cache_bytes: u64,
@@ -119,6 +121,7 @@ impl Shape {
             window: pick(&[2, 4, 10]),
             fold_cycle_batches: pick(&[2, 8, 600]),
             has_caches: !seed.is_multiple_of(3),
+            leaves_from_entries: [0, 0, 0, 8, 1 << 20][seed as usize % 5],
             log_kept_entries: pick(&[0, 6, 1000]),
             archive_bytes: pick(&[
                 if is_operated { AMPLE_BYTES } else { 10_000 },
@@ -260,6 +263,7 @@ impl Shape {
             _ => {
                 let mut settings = rootbook_follower::auditor::Settings {
                     feed: feed.client,
+                    leaves_from_entries: self.leaves_from_entries,
                     ..Default::default()
                 };
                 settings.replica.store.fold_cycle_batches = replica.store.fold_cycle_batches;

@@ -30,6 +30,8 @@ use crate::auditor::{backlog, feed_client, follower};
 
 const FOLDER: &str = "earlier";
 const MOST_PARTS: usize = 8;
+/// The first tree's leaves may take all but a twelfth of the memory, and unlike page cache they do not give way.
+const SHARE_BESIDE_LEAVES: u64 = 24;
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 
 #[derive(Debug, thiserror::Error)]
@@ -206,7 +208,11 @@ impl Outbox {
         let mut settings = self.settings.clone();
         let [held, all] = [part, whole].map(|range| range.slices().count() as u64);
         let memory_mib = &mut settings.replica.store.memory_mib;
-        *memory_mib = memory_mib.saturating_mul(held).div_ceil(all);
+        let share = memory_mib.saturating_mul(held).div_ceil(all);
+        *memory_mib = match settings.leaves {
+            true => share.min(memory_mib.div_ceil(SHARE_BESIDE_LEAVES)),
+            false => share,
+        };
         settings.replica.slices = Some(part);
         // Of its own, so that no slow answer about the past turns the first tree from a source.
         let feed = feed_client(&host, &self.transport, &self.trust, &settings);

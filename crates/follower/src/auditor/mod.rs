@@ -164,5 +164,6 @@ fn feed_client(
 fn follower<R: StoredRecord>(host: Host, feed: FeedClient, settings: &Settings) -> Follower<R> {
     Follower::new(host, feed, settings.replica.clone())
         .auditing(kept_header)
+        .keeping_leaves(settings.leaf_settings())
         .with_short_slices(settings.short_slices)
 }

@@ -2,6 +2,7 @@
 
 use rootbook_archive::KeeperSettings;
 use rootbook_feed::ClientSettings;
+use rootbook_replica::LeafSettings;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,7 +14,15 @@ pub struct Settings {
     /// again.
     pub repost_ms: u64,
     /// Whether to ask for slices in their short form, which has two fifths fewer bytes or better.
+    /// One that holds leaves cannot use them.
     pub short_slices: bool,
+    /// Whether to hold slices as leaf hashes in memory where they fit, so that no batch reads the disk.
+    pub leaves: bool,
+    /// A slice with fewer entries keeps its records, which at that size costs next to nothing.
+    pub leaves_from_entries: u64,
+    /// Of a leaf's key and fingerprint. Only tests want fewer than 32, to make collisions common.
+    #[serde(skip)]
+    pub leaf_bits: [u32; 2],
     /// For how many days an open auditor keeps every batch, to answer from with `--offline`. With
     /// 0 it keeps only the newest totals.
     pub history_days: u32,
@@ -28,6 +37,14 @@ pub struct Settings {
     pub feed: ClientSettings,
 }
 
+impl Settings {
+    pub(super) fn leaf_settings(&self) -> Option<LeafSettings> {
+        let [key_bits, fingerprint_bits] = self.leaf_bits;
+        let from_entries = self.leaves_from_entries;
+        self.leaves.then_some(LeafSettings { from_entries, key_bits, fingerprint_bits })
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         let (mut replica, feed) =
@@ -38,6 +55,9 @@ impl Default for Settings {
             report_ms: 500,
             repost_ms: 10_000,
             short_slices: true,
+            leaves: true,
+            leaves_from_entries: 16_384,
+            leaf_bits: [u32::BITS; 2],
             history_days: 0,
             is_history_stated: false,
             keeper: KeeperSettings::default(),

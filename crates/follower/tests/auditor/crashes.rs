@@ -7,8 +7,9 @@ use rootbook_io::{Aftermath, DiskFault};
 use rootbook_protocol::{BatchNumber, Fault, Form};
 use tokio::time::sleep;
 
+use super::Rig;
+use crate::FORMS;
 use crate::support::*;
-use crate::{FORMS, Rig};
 
 const HEAD: BatchNumber = BatchNumber(6);
 

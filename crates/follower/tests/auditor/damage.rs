@@ -6,11 +6,12 @@ use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, Fault, Form, Path};
 use rootbook_replica::{GenesisSlice, Holder};
 
+use super::Rig;
+use crate::FORMS;
 use crate::support::*;
-use crate::{FORMS, Rig};
 
 fn segment_of(rig: &Rig, slice: usize) -> (String, u64) {
-    let is_segment = |name: &str| name.starts_with("segments/") && !name.ends_with("ing");
+    let is_segment = |name: &str| name.starts_with("segments/") && name.ends_with(".segment");
     rig.disk.files().into_iter().filter(|(name, _)| is_segment(name)).nth(slice).unwrap()
 }
 
@@ -94,9 +95,10 @@ async fn its_own_damage_does_not_hide_a_bad_batch() {
             )
         );
         let repaired = |detail: &String| detail.contains("own damage");
-        assert!(
-            rig.world.feed_server().reports.iter().any(|report| report.detail.iter().any(repaired))
-        );
+        let reports = rig.world.feed_server().reports.clone();
+        // Beside leaves, evidence is made from the disk, which is sound.
+        let has_leaves = rig.settings.leaves_from_entries == 0;
+        assert_eq!(reports.iter().any(|report| report.detail.iter().any(repaired)), !has_leaves);
     }
 }
 

@@ -6,8 +6,9 @@ use rootbook_protocol::*;
 use rootbook_replica::{Replica, RestoreError};
 use rootbook_rpc::{State, StatusCode};
 
+use super::Rig;
+use crate::FORMS;
 use crate::support::*;
-use crate::{FORMS, Rig};
 
 /// The slice that the forgeries are in.
 const SLICE: usize = 2;

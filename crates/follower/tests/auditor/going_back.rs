@@ -14,9 +14,10 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::skipping::listing;
+use super::Rig;
+use super::skipping::listing;
+use crate::FORMS;
 use crate::support::{host, until};
-use crate::{FORMS, Rig};
 
 const JOINED: BatchNumber = BatchNumber(130);
 

@@ -8,6 +8,7 @@ mod damage;
 mod feed_servers;
 mod forgeries;
 mod going_back;
+mod leaves;
 mod own_history;
 mod short_slices;
 mod skipping;
@@ -30,8 +31,11 @@ const FORMS: [Form; 2] = [Form::Blind, Form::Open];
 
 type FlipBit = Box<dyn Fn(&Path, usize, usize)>;
 
-/// An auditor with its disk and its feed servers.
-struct Rig {
+type Rig = RigWith<false>;
+
+/// An auditor with its disk and its feed servers. Its slices are too small to be held as leaves,
+/// unless `LEAVES` lifts that.
+struct RigWith<const LEAVES: bool> {
     world: World,
     disk: MemoryDisk,
     form: Form,
@@ -39,11 +43,16 @@ struct Rig {
     running: Option<(FlipBit, DropGuard)>,
 }
 
-impl Rig {
+impl<const LEAVES: bool> RigWith<LEAVES> {
     /// Not yet started, and with four slices of about 50 entries.
     async fn new(form: Form, feed_servers: u8) -> Self {
         let world = World::new(Chain::new(2, 200), feed_servers).await;
-        let settings = Settings { replica: support::settings(1), ..Settings::default() };
+        let mut settings = Settings { replica: support::settings(1), ..Settings::default() };
+        if LEAVES {
+            settings.leaves_from_entries = 0;
+            settings.replica.store.fold_cycle_changes = 0;
+            settings.leaf_bits = [4, 32];
+        }
         Self { world, disk: MemoryDisk::new(), form, settings, running: None }
     }
 

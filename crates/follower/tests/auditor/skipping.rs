@@ -14,8 +14,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::Rig;
+use crate::FORMS;
 use crate::support::{host, trust};
-use crate::{FORMS, Rig};
 
 /// It has cosigned up to batch 4, and the ledger and its pieces are at batch 30.
 async fn away(form: Form) -> Rig {

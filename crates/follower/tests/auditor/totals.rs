@@ -7,7 +7,7 @@ use rootbook_replica::Follower;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::Rig;
+use super::Rig;
 use crate::support::*;
 
 #[tokio::test(start_paused = true)]

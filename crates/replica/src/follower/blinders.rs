@@ -23,7 +23,7 @@ pub async fn settle<R: StoredRecord>(replica: &mut Replica<R>, files: &Files) {
     let mut needed = Vec::new();
     for slice in replica.slices.values() {
         if let Some(blinder) = slice.slice_totals().blinder
-            && slice.reader().segment_batch() == slice.batch()
+            && slice.handle().written_batch() == slice.batch()
         {
             needed.push(slice.number() as u8);
             needed.extend(blinder.0);

@@ -22,6 +22,7 @@ use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
     BatchNumber, Encoded, Evidence, Finding, Form, OpenRecord, SignedHeader, SliceRange, TrustError,
 };
+use rootbook_store::LeafSettings;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
@@ -42,6 +43,7 @@ pub use sums::{accepted_sums, check_sums};
 
 use crate::batch_info::BatchInfo;
 use crate::dispute::confirm;
+use crate::refit::only_crowded;
 use crate::replay::Mismatch;
 use crate::restore::{Duty, Goal, Sources};
 use crate::totals::StoredRecord;
@@ -126,6 +128,13 @@ impl<R: StoredRecord> Follower<R> {
     pub fn auditing(self, kept: KeptHeader) -> Self {
         self.replica.upkeep.compact_by_time();
         Self { kept_header: Some(kept), ..self }
+    }
+
+    /// For one that proves nothing: it holds slices as leaves where they fit, and then asks for no
+    /// short slices.
+    pub fn keeping_leaves(mut self, settings: Option<LeafSettings>) -> Self {
+        self.replica.leaf_settings = settings;
+        self
     }
 
     /// Has it ask for slices in their short form, which saves bytes on a long link.
@@ -296,6 +305,7 @@ impl<R: StoredRecord> Follower<R> {
         on_accepted: &mut (impl FnMut(Accepted) + Send),
     ) -> Stop {
         let reader = self.reader();
+        self.short_slices.set_usable(!self.replica.has_leaves());
         let mut batches = self.short_slices.follow(&self.feed, start.signed, R::FORM, start.slices);
         let far = 2 * u64::from(self.replica.settings.longest_replay_batches);
         let mut looking = pin!(head_at(self.feed.clone(), self.next_look));
@@ -359,7 +369,12 @@ impl<R: StoredRecord> Follower<R> {
             };
             let had_short_slices = self.short_slices.are_wanted();
             while let Err(mismatches) = self.replica.replay(&batch).await {
-                if !mismatches.iter().any(|(slice, _)| batch.short.contains(slice)) {
+                if let Some(crowded) = only_crowded(&mismatches) {
+                    if self.refit(&crowded, files, pending, on_accepted).await {
+                        continue;
+                    }
+                    return Stop::Damaged;
+                } else if !mismatches.iter().any(|(slice, _)| batch.short.contains(slice)) {
                     return Stop::Mismatched(batch, mismatches);
                 }
                 let replaced =
@@ -367,10 +382,6 @@ impl<R: StoredRecord> Follower<R> {
                 if replaced.await.is_err() {
                     return Stop::Unexpanded;
                 }
-            }
-            if had_short_slices && !self.short_slices.are_wanted() {
-                batches =
-                    self.short_slices.follow(&self.feed, info.signed(), R::FORM, start.slices);
             }
             self.ages.reach(Stage::Replayed, batch.published.header());
             metrics.start().lap("catching-up");
@@ -381,7 +392,31 @@ impl<R: StoredRecord> Follower<R> {
             let totals = self.held_totals(start.slices, &info);
             let audited = self.audited(&totals);
             pending.push((Accepted { signed: info.signed(), ..start }, totals), audited, files);
+            let unsuited = self.replica.unsuited();
+            if !unsuited.is_empty() && !self.refit(&unsuited, files, pending, on_accepted).await {
+                return Stop::Damaged;
+            }
+            if had_short_slices != self.short_slices.are_wanted() {
+                batches =
+                    self.short_slices.follow(&self.feed, info.signed(), R::FORM, start.slices);
+            }
         }
+    }
+
+    /// Publishes all that is staged, and then [refits](Replica::refit) the `slices`.
+    async fn refit(
+        &mut self,
+        slices: &[usize],
+        files: &Files,
+        pending: &mut Pending,
+        on_accepted: &mut impl FnMut(Accepted),
+    ) -> bool {
+        while let Some(durable) = pending.durable(files).await {
+            self.publish(durable, on_accepted);
+        }
+        let is_whole = self.replica.refit(slices).await;
+        self.short_slices.set_usable(!self.replica.has_leaves());
+        is_whole
     }
 
     /// Only now are these batches cosigned or proved. Their headers are synced, so the node would
@@ -488,7 +523,8 @@ impl<R: StoredRecord> Follower<R> {
         if resumed.is_none() {
             self.announce(landed, on_accepted);
         }
-        tracing::info!(batch = landed.batch().0, since = landed.since.0, "restored");
+        let leaves = self.replica.slices.values().filter(|slice| slice.has_leaves()).count();
+        tracing::info!(batch = landed.batch().0, since = landed.since.0, leaves, "restored");
         Ok(landed)
     }
 

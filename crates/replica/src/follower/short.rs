@@ -17,16 +17,22 @@ const SLICES_AT_ONCE: usize = 8;
 #[derive(Default)]
 pub struct ShortSlices {
     are_wanted: bool,
+    /// Whether every slice has the whole paths that expand them.
+    are_usable: bool,
     failed_at: Option<BatchNumber>,
 }
 
 impl ShortSlices {
     pub fn new(are_wanted: bool) -> Self {
-        Self { are_wanted, failed_at: None }
+        Self { are_wanted, are_usable: true, failed_at: None }
+    }
+
+    pub fn set_usable(&mut self, are_usable: bool) {
+        self.are_usable = are_usable;
     }
 
     pub fn are_wanted(&self) -> bool {
-        self.are_wanted
+        self.are_wanted && self.are_usable
     }
 
     fn note_failure(&mut self, batch: BatchNumber) {
@@ -48,7 +54,7 @@ impl ShortSlices {
         form: Form,
         range: SliceRange,
     ) -> rootbook_feed::Follower {
-        if self.are_wanted {
+        if self.are_wanted() {
             feed.follow_short(last, form, range)
         } else {
             feed.follow(last, form, Some(range))

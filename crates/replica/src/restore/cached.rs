@@ -51,7 +51,7 @@ impl<R: StoredRecord> Restore<'_, R> {
                 continue;
             };
             reached!("replica: it takes a slice from its cache");
-            infos.range(slice.reader().retained()).for_each(|(_, it)| self.replica.remember(it));
+            infos.range(slice.handle().retained()).for_each(|(_, it)| self.replica.remember(it));
             self.take(slice, layout.range);
         }
         Ok(())
@@ -62,6 +62,9 @@ impl<R: StoredRecord> Restore<'_, R> {
         let window = self.merge_until(self.goal.batch)..=self.goal.batch;
         let store = layout.store.clone();
         let open = move |slice| {
+            if store.prefers_leaves::<R>(slice) {
+                return None;
+            }
             let opened = store.open_cached::<R>(slice, window.clone()).and_then(|(tree, note)| {
                 Ok((tree, SliceTotals::from_note(&note).ok_or(Unusable::Damaged)?))
             });

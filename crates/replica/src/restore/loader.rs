@@ -7,10 +7,11 @@ use parking_lot::Mutex;
 use rootbook_feed::{Failures, FeedError};
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::{BatchNumber, Totals};
-use rootbook_store::{Error, Store};
+use rootbook_store::{Choice, Error, Store, Stored};
 
 use super::merged::MergedDeltas;
 use super::{AttemptError, Duty, Goal, PieceReader, RestoreError, Sources};
+use crate::batch_info::BatchInfo;
 use crate::dispute::fetch_blinder;
 use crate::slice::Slice;
 use crate::totals::{SliceTotals, StoredRecord, count_in};
@@ -26,13 +27,18 @@ pub struct SliceLoader<'a> {
 }
 
 impl SliceLoader<'_> {
-    /// The batches of those of `slices` that have a segment whose framing is sound.
+    /// The batches of those of `slices` that have a segment whose framing is sound, and will read it
+    /// for each change.
     pub async fn segment_batches<R: StoredRecord>(
         &self,
         slices: &[usize],
     ) -> BTreeMap<usize, BatchNumber> {
         let (store, slices) = (self.store.clone(), slices.to_vec());
-        let batch = move |slice| Some((slice, store.piece::<R>(slice).ok()?.batch()));
+        let batch = move |slice| {
+            let piece =
+                store.piece::<R>(slice).ok().filter(|_| !store.prefers_leaves::<R>(slice))?;
+            Some((slice, piece.batch()))
+        };
         self.workers.run(Lane::Disk, move || slices.into_iter().filter_map(batch).collect()).await
     }
 
@@ -41,8 +47,9 @@ impl SliceLoader<'_> {
     pub async fn open<R: StoredRecord>(
         &self,
         slice: usize,
+        choice: Choice,
         reader: &Reader<R>,
-        merged: Option<MergedDeltas>,
+        mut merged: Option<MergedDeltas>,
     ) -> Result<Option<Slice<R>>, AttemptError> {
         let unusable = |cause: &dyn std::fmt::Display| {
             tracing::warn!(slice, %cause, "a segment is of no use, so its slice will be fetched");
@@ -58,36 +65,41 @@ impl SliceLoader<'_> {
             unusable(&error)
         };
         let store = self.store.clone();
-        let batch = match self.workers.run(Lane::Disk, move || store.piece::<R>(slice)).await {
-            Ok(piece) => piece.batch(),
+        let mut stored = match self.workers.run(Lane::Disk, move || store.stored(slice)).await {
+            Ok(stored) => stored,
             Err(Error::NoSegment { .. }) => return Ok(None),
             Err(error) => return unread(error),
         };
-        let info = match self.sources.old_info(batch).await {
-            Ok(info) => info,
-            Err(error @ FeedError::Gone) => return unusable(&error),
-            // Up to the goal the batch is known to exist, and the sources are merely behind.
-            Err(error @ FeedError::NotYet) if batch > self.goal.batch => return unusable(&error),
-            Err(error) => return Err(error.into()),
-        };
-
-        let store = self.store.clone();
-        let build = move || {
-            let mut totals = Totals::default();
-            let tree =
-                store.open::<R>(slice, &info.assets, |records| count_in(&mut totals, records))?;
-            // The subtree binds every amount, so it vouches for the totals too.
-            if (tree.batch(), tree.subtree()) != (batch, info.published.table[slice].subtree) {
-                return Ok(None);
-            }
-            let mut slice = Slice::new(tree, SliceTotals::new(totals, None), info);
-            let _or_left_to_the_replay = merged.map(|merged| merged.take(&mut slice));
-            Ok(Some(slice))
-        };
-        match self.workers.run(Lane::Compute, build).await {
-            Ok(Some(slice)) => Ok(Some(slice)),
-            Ok(None) => unusable(&"it is not the slice that the ledger signed"),
-            Err(error) => unread(error),
+        loop {
+            let batch = stored.batch();
+            let opened = match self.sources.old_info(batch).await {
+                Ok(info) => {
+                    let stored = stored.clone();
+                    let merged = merged.take();
+                    let build = move || build(&stored, choice, info, merged);
+                    self.workers.run(Lane::Compute, build).await
+                }
+                Err(error @ FeedError::Gone) => return unusable(&error),
+                // Up to the goal the batch is known to exist, and the sources are merely behind.
+                Err(error @ FeedError::NotYet) if batch > self.goal.batch => {
+                    return unusable(&error);
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let failure = match opened {
+                Ok(Some(slice)) => return Ok(Some(slice)),
+                Ok(None) => None,
+                Err(error) if error.is_unread() => return unread(error),
+                Err(error) => Some(error),
+            };
+            // A segment may be sound under a log that is not.
+            stored = match self.workers.run(Lane::Disk, move || stored.without_log()).await {
+                Some(segment) => segment,
+                None => {
+                    let unsigned = || unusable(&"it is not the slice that the ledger signed");
+                    return failure.map_or_else(unsigned, unread);
+                }
+            };
         }
     }
 
@@ -95,13 +107,14 @@ impl SliceLoader<'_> {
     pub async fn fetch<R: StoredRecord>(
         &self,
         slice: usize,
+        choice: Choice,
         earliest: BatchNumber,
         attempt: usize,
     ) -> Result<Slice<R>, AttemptError> {
-        match self.fetch_once(slice, earliest, attempt).await {
+        match self.fetch_once(slice, choice, earliest, attempt).await {
             // A bit of this node's own sums may have flipped.
             Err(AttemptError::Final(RestoreError::FalseTotals { .. })) => {
-                self.fetch_once(slice, earliest, attempt + 1).await
+                self.fetch_once(slice, choice, earliest, attempt + 1).await
             }
             fetched => fetched,
         }
@@ -110,6 +123,7 @@ impl SliceLoader<'_> {
     async fn fetch_once<R: StoredRecord>(
         &self,
         slice: usize,
+        choice: Choice,
         earliest: BatchNumber,
         attempt: usize,
     ) -> Result<Slice<R>, AttemptError> {
@@ -151,7 +165,8 @@ impl SliceLoader<'_> {
             (loader, totals) = pushed.map_err(|error| not_loaded(&piece, error))?;
         }
         let assets = info.assets.clone();
-        let loaded = self.workers.run(Lane::Compute, move || loader.finish(&assets)).await;
+        let loaded =
+            self.workers.run(Lane::Compute, move || loader.finish_as(choice, &assets)).await;
         let loaded = loaded.map_err(|error| not_loaded(&piece, error))?;
 
         let slice_totals = SliceTotals::new(totals, head.blinder);
@@ -228,6 +243,23 @@ impl SliceLoader<'_> {
             Ok(offered)
         }
     }
+}
+
+/// `None` unless it is the slice that the ledger signed.
+fn build<R: StoredRecord>(
+    stored: &Stored<R>,
+    choice: Choice,
+    info: Arc<BatchInfo>,
+    merged: Option<MergedDeltas>,
+) -> Result<Option<Slice<R>>, Error> {
+    let (tree, totals) = stored.open(choice, &info.assets, count_in)?;
+    // The subtree binds every amount, so it vouches for the totals too.
+    if tree.subtree() != info.published.table[stored.slice()].subtree {
+        return Ok(None);
+    }
+    let mut slice = Slice::new(tree, SliceTotals::new(totals, None), info);
+    let _or_left_to_the_replay = merged.map(|merged| merged.take(&mut slice));
+    Ok(Some(slice))
 }
 
 fn not_loaded(piece: &PieceReader, error: Error) -> AttemptError {

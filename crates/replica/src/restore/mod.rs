@@ -41,6 +41,7 @@ pub use sources::Sources;
 use sources::{Deltas, contradiction};
 
 use crate::batch_info::{BatchInfo, require_same};
+use crate::refit::only_crowded;
 use crate::replica::Layout;
 use crate::slice::Slice;
 use crate::totals::StoredRecord;
@@ -210,7 +211,7 @@ impl<R: StoredRecord> Restore<'_, R> {
             Some(anchor) => anchor.header.slicing,
             None => self.sources.some_header().await?.slicing,
         };
-        let Replica { host, settings, layout, .. } = &mut *self.replica;
+        let Replica { host, settings, layout, leaf_settings, .. } = &mut *self.replica;
         let range = settings.slices.unwrap_or(slicing.all());
         if !range.fits(slicing) {
             return Err(AttemptError::Final(RestoreError::Unfit {
@@ -220,13 +221,16 @@ impl<R: StoredRecord> Restore<'_, R> {
         }
         let data = host.disk.clone();
         let folder = host.workers.run(Lane::Disk, move || data.folder(SEGMENTS_FOLDER)).await;
-        let store = Store::new(
+        let mut store = Store::new(
             folder.map_err(AttemptError::transient)?,
             slicing,
             range,
             settings.store.clone(),
         )
         .with_lanes(settings.lanes());
+        if let Some(leaf_settings) = *leaf_settings {
+            store = store.keeping_leaves(leaf_settings, &*host.entropy);
+        }
         Ok(layout.insert(Layout { store, range }).clone())
     }
 
@@ -266,7 +270,7 @@ impl<R: StoredRecord> Restore<'_, R> {
         let maintained: Vec<_> =
             slices.filter(|slice| !except.contains_key(&slice.number())).collect();
         maintained.iter().for_each(|slice| self.replica.upkeep.learn_assets(&slice.info().assets));
-        let readers = maintained.into_iter().map(Slice::reader).collect();
+        let readers = maintained.into_iter().map(Slice::handle).collect();
         self.replica.upkeep.maintain_only(readers).await;
     }
 
@@ -291,7 +295,8 @@ impl<R: StoredRecord> Restore<'_, R> {
         let reader = &self.replica.reader.clone();
         let open = |slice| {
             let merged = stride.by_slice.remove(&slice);
-            async move { Ok((slice, loader.open(slice, reader, merged).await?)) }
+            let choice = self.replica.refits.choice(slice);
+            async move { Ok((slice, loader.open(slice, choice, reader, merged).await?)) }
         };
         let at_once = loader.workers.compute_threads() + 1;
         gather(untried.into_iter().map(open).collect(), at_once, |(number, opened)| match opened {
@@ -341,8 +346,9 @@ impl<R: StoredRecord> Restore<'_, R> {
         wanted.extend(self.missing(range).into_iter().map(|slice| (slice, BatchNumber::GENESIS)));
         let (attempt, at_once) =
             (self.replica.failed_fetches, self.replica.settings.pieces_at_once.max(1));
-        let fetches =
-            wanted.into_iter().map(|(slice, from)| loader.fetch::<R>(slice, from, attempt));
+        let refits = &self.replica.refits;
+        let fetch = |(slice, from)| loader.fetch::<R>(slice, refits.choice(slice), from, attempt);
+        let fetches = wanted.into_iter().map(fetch);
         let outcome =
             gather(Vec::from_iter(fetches), at_once, |slice| self.take(slice, range)).await;
         outcome.inspect_err(|_| self.replica.failed_fetches += 1)
@@ -382,7 +388,7 @@ impl<R: StoredRecord> Restore<'_, R> {
         self.replica.remember(&oldest);
         // The next restart checks the oldest segment against this batch, perhaps with no peer up.
         self.sources.archive(oldest.batch()).await.map_err(AttemptError::lacking_delta)?;
-        let segments = self.replica.slices.values().map(|slice| slice.reader().segment_batch());
+        let segments = self.replica.slices.values().map(|slice| slice.handle().written_batch());
         if segments.min() == Some(oldest.batch()) {
             self.sources.keep_table(&oldest.published).await;
         }
@@ -459,7 +465,8 @@ impl<R: StoredRecord> Restore<'_, R> {
     fn stride_bytes(&self) -> u64 {
         let Replica { layout, settings, host, .. } = &*self.replica;
         let uncompacted = layout.as_ref().map_or(0, |layout| layout.store.overlay_bytes());
-        settings.stride_bytes(uncompacted, host.workers.compute_threads())
+        let leaves: u64 = self.replica.slices.values().map(Slice::leaf_bytes).sum();
+        settings.stride_bytes(uncompacted + leaves, host.workers.compute_threads())
     }
 
     /// Brings the slices to the stride's last batch.
@@ -490,7 +497,12 @@ impl<R: StoredRecord> Restore<'_, R> {
 
     async fn replay_one(&mut self, batch: &rootbook_feed::Batch) -> Result<(), AttemptError> {
         let info = self.admit(batch)?;
-        if let Err(mismatches) = self.replica.replay(batch).await {
+        while let Err(mismatches) = self.replica.replay(batch).await {
+            if let Some(crowded) = only_crowded(&mismatches)
+                && self.replica.refit(&crowded).await
+            {
+                continue;
+            }
             self.replica.assign_fault(self.sources.feed, batch, &mismatches).await?;
             let damaged = mismatches.iter().map(|(slice, _)| *slice).collect();
             self.replica.slices.retain(|slice, _| !BTreeSet::contains(&damaged, slice));

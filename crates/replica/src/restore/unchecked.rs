@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rootbook_protocol::BatchNumber;
+use rootbook_store::Engine;
 use tokio::time::Instant;
 
 use crate::batch_info::BatchInfo;
@@ -31,5 +32,5 @@ pub fn checked<R: StoredRecord>(
     for batch in BatchNumber::each(reader.retained()) {
         is_as_signed &= reader.pin(batch).ok()?.subtree() == signed(batch)?.subtree;
     }
-    is_as_signed.then(|| Slice::new(tree, totals, info))
+    is_as_signed.then(|| Slice::new(Engine::Records(tree), totals, info))
 }

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::schedule::Schedule;
 use super::{Saving, Shared, Upkeep};
 use crate::SEGMENTS_FOLDER;
+use crate::handle::Handle;
 use crate::totals::StoredRecord;
 
 /// How long a stop or a halt waits for the caches.
@@ -63,7 +64,8 @@ impl<R: StoredRecord> Upkeep<R> {
 
     /// For a tree that has given a wrong result: the next start hashes every record.
     pub async fn discard_caches(&self) {
-        let slices = self.0.slices.lock().clone();
+        let slices =
+            Vec::from_iter(self.0.slices.lock().iter().filter_map(Handle::records).cloned());
         if Saver::is_needed(&slices) {
             let discarding = async {
                 self.maintain_only(Vec::new()).await;

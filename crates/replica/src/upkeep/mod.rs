@@ -11,12 +11,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rootbook_io::{Counter, Disk, Host, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber};
-use rootbook_store::{Compactor, Error, Saver, Scrubber};
+use rootbook_store::{Compacted, Compactor, Error, Log, Merger, Saver, Scrubber};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::schedule::Schedule;
+use crate::handle::Handle;
 use crate::totals::StoredRecord;
 use crate::{Reader, Settings};
 
@@ -33,7 +34,7 @@ struct Shared<R> {
     records_to_scrub: usize,
     scrubs: Counter,
     /// Follows the writer and not the readers' view, so that a long replay is compacted as it goes.
-    slices: Mutex<Vec<rootbook_store::Reader<R>>>,
+    slices: Mutex<Vec<Handle<R>>>,
     /// The longest list yet, which reads every slice.
     assets: Mutex<Arc<AssetList>>,
     /// Held through each step.
@@ -59,6 +60,7 @@ enum Effort {
 
 struct Jobs<R> {
     compactor: Compactor<R>,
+    merger: Merger,
     scrubber: Scrubber,
     has_asked_for_memory: bool,
 }
@@ -69,6 +71,7 @@ impl<R: StoredRecord> Upkeep<R> {
         let records = settings.scrub_records_per_s.saturating_mul(pause_ms).div_ceil(1000);
         let jobs = Jobs {
             compactor: Compactor::default(),
+            merger: Merger::default(),
             scrubber: Scrubber::default(),
             has_asked_for_memory: false,
         };
@@ -95,7 +98,7 @@ impl<R: StoredRecord> Upkeep<R> {
     }
 
     /// Once this returns, no step touches any other slice, so its segment may be replaced.
-    pub async fn maintain_only(&self, slices: Vec<rootbook_store::Reader<R>>) {
+    pub async fn maintain_only(&self, slices: Vec<Handle<R>>) {
         let had_slices = !std::mem::replace(&mut *self.0.slices.lock(), slices).is_empty();
         if had_slices {
             drop(self.0.jobs.lock().await);
@@ -133,13 +136,14 @@ impl<R: StoredRecord> Upkeep<R> {
                     jobs.compactor.age(std::mem::replace(&mut last, Instant::now()).elapsed());
                 }
                 let is_urgent = shared.reader.compaction().is_urgent.load(Relaxed)
-                    || Compactor::is_behind(&shared.sound_slices(), limit);
+                    || Compactor::is_behind(&shared.sound_slices(), limit)
+                    || jobs.merger.is_behind(&shared.sound_logs());
                 let (effort, lane) = if is_urgent {
                     (Effort::CatchingUp, Lane::UrgentUpkeep)
                 } else {
                     (if may_rest { Effort::Even } else { Effort::KeepingUp }, Lane::Upkeep)
                 };
-                let step = move || shared.step(&mut jobs, limit, effort);
+                let step = move || shared.step(&mut jobs, limit, effort, lane);
                 may_rest = self.0.workers.run(lane, step).await;
             }
         };
@@ -149,15 +153,45 @@ impl<R: StoredRecord> Upkeep<R> {
 
 impl<R: StoredRecord> Shared<R> {
     /// Compacting a damaged slice could turn a passing fault in memory into one on disk.
-    fn sound_slices(&self) -> Vec<rootbook_store::Reader<R>> {
+    fn sound<T: Clone>(&self, part: impl Fn(&Handle<R>) -> Option<&T>) -> Vec<T> {
         let damaged = self.reader.damaged_slices();
-        let mut slices = self.slices.lock().clone();
-        slices.retain(|slice| !damaged.contains(&slice.slice()));
-        slices
+        let slices = self.slices.lock();
+        let sound = slices.iter().filter(|slice| !damaged.contains(&slice.slice()));
+        sound.filter_map(part).cloned().collect()
+    }
+
+    fn sound_slices(&self) -> Vec<rootbook_store::Reader<R>> {
+        self.sound(Handle::records)
+    }
+
+    fn sound_logs(&self) -> Vec<Log<R>> {
+        self.sound(Handle::log)
+    }
+
+    /// Returns whether a segment was finished.
+    fn report(&self, outcome: Result<Compacted, (usize, Error)>) -> bool {
+        let has_compacted = outcome.as_ref().is_ok_and(|compacted| compacted.segments > 0);
+        let is_failing = &self.reader.compaction().is_failing;
+        match outcome {
+            Ok(_) => _ = is_failing.fetch_and(!has_compacted, Relaxed),
+            Err((slice, Error::Io(error))) => {
+                if !is_failing.swap(true, Relaxed) {
+                    tracing::warn!(slice, %error, "cannot compact: changes pile up in memory");
+                }
+            }
+            Err((slice, error)) => self.reader.found_damage(slice, &error),
+        }
+        has_compacted
     }
 
     /// Returns whether the next step may wait for its time.
-    fn step(&self, jobs: &mut Jobs<R>, compaction_limit: BatchNumber, effort: Effort) -> bool {
+    fn step(
+        &self,
+        jobs: &mut Jobs<R>,
+        compaction_limit: BatchNumber,
+        effort: Effort,
+        lane: Lane,
+    ) -> bool {
         let slices = self.sound_slices();
         if let Some(needed_mib) = slices.first().and_then(rootbook_store::Reader::needed_mib)
             && !std::mem::replace(&mut jobs.has_asked_for_memory, true)
@@ -175,18 +209,11 @@ impl<R: StoredRecord> Shared<R> {
             Effort::KeepingUp => jobs.compactor.keep_up(&slices, compaction_limit, &*self.workers),
             Effort::Even => jobs.compactor.step(&slices, compaction_limit),
         };
-        self.reader.set_out_of_room(jobs.compactor.is_stuck());
-        let has_compacted = compacted.as_ref().is_ok_and(|compacted| compacted.segments > 0);
-        let is_failing = &self.reader.compaction().is_failing;
-        match compacted {
-            Ok(_) => _ = is_failing.fetch_and(!has_compacted, Relaxed),
-            Err((slice, Error::Io(error))) => {
-                if !is_failing.swap(true, Relaxed) {
-                    tracing::warn!(slice, %error, "cannot compact: changes pile up in memory");
-                }
-            }
-            Err((slice, error)) => self.reader.found_damage(slice, &error),
-        }
+        let logs = self.sound_logs();
+        let merged = jobs.merger.step(&logs, &*self.workers, lane);
+        self.reader.set_out_of_room(jobs.compactor.is_stuck() || jobs.merger.is_stuck());
+        let has_compacted = self.report(compacted);
+        let has_merged = self.report(merged);
 
         let assets = self.assets.lock().clone();
         match jobs.scrubber.step(&slices, &assets, self.records_to_scrub) {
@@ -196,7 +223,12 @@ impl<R: StoredRecord> Shared<R> {
             }
             Err((slice, error)) => self.reader.found_damage(slice, &error),
         }
-        self.scrubs.inc_by(jobs.scrubber.rounds() - self.scrubs.get());
-        !has_compacted || (effort != Effort::CatchingUp && !jobs.compactor.is_in_arrears())
+        if let Err((slice, error)) = jobs.merger.scrub(&logs, self.records_to_scrub) {
+            self.reader.found_damage(slice, &error);
+        }
+        let rounds = if logs.is_empty() { jobs.scrubber.rounds() } else { jobs.merger.scrubs() };
+        self.scrubs.inc_by(rounds.saturating_sub(self.scrubs.get()));
+        let is_compacting = effort == Effort::CatchingUp || jobs.compactor.is_in_arrears();
+        !(has_compacted && is_compacting || has_merged && jobs.merger.is_in_arrears())
     }
 }

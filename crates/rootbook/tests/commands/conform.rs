@@ -29,3 +29,16 @@ fn every_back_end_and_tuning_passes_the_vectors_and_random_chains() {
         );
     }
 }
+
+#[test]
+fn leaves_pass_them_too_with_short_keys_and_in_too_little_memory() {
+    let (shell, rootbook) = (Shell::new(), env!("CARGO_BIN_EXE_rootbook"));
+    std::os::unix::fs::symlink(rootbook, shell.path("rootbook")).unwrap();
+    for (tuning, scale) in [("32", 1), ("6", 1), ("32 --memory-mib 1 --threads 2", 20)] {
+        let chains = format!("--seed 77 --scale {scale} --changes {}", 20_000 * scale);
+        let subject = format!("./rootbook subject --leaves {tuning}");
+        let summary = shell.run(&format!("conform --json {chains} -- {subject}")).json(0);
+        let vectors = rootbook_conformance::vectors::released().count();
+        assert_eq!(summary["passed"], vectors, "{subject}");
+    }
+}

@@ -22,6 +22,7 @@ const WRITE_BYTES: usize = 2 << 20;
 pub enum Purpose {
     Loading,
     Compacting,
+    Merging,
     /// Changes that memory has no room for, for the moment that they have a name.
     Spilling,
 }
@@ -31,6 +32,7 @@ impl Purpose {
         match self {
             Self::Loading => format!("{}.loading", file_name(slice)),
             Self::Compacting => format!("{}.folding", file_name(slice)),
+            Self::Merging => format!("{}.merging", file_name(slice)),
             Self::Spilling => format!("{}.trailing", file_name(slice)),
         }
     }
@@ -51,7 +53,7 @@ pub struct SegmentWriter {
 impl SegmentWriter {
     /// Removes the temporary files of a slice that a crash left behind.
     pub fn sweep(disk: &dyn Disk, slice: usize) {
-        let names = [Purpose::Loading, Purpose::Compacting, Purpose::Spilling]
+        let names = [Purpose::Loading, Purpose::Compacting, Purpose::Merging, Purpose::Spilling]
             .map(|it| it.temp_name(slice));
         // Release 0.3.0 could also leave a whole segment, waiting for the window to reach it.
         for name in names.into_iter().chain([format!("{}.waiting", file_name(slice))]) {

@@ -4,6 +4,7 @@ mod caches;
 mod compaction;
 mod damage;
 mod disk_faults;
+mod leaves;
 mod memory;
 mod recycling;
 mod resizing;

@@ -42,6 +42,9 @@ pub struct Production {
     /// The memory that the engine sizes itself to [default: no limit]
     #[arg(long, value_name = "N")]
     memory_mib: Option<u64>,
+    /// Hold every slice as leaves, as an auditor does large ones, with keys of this many bits
+    #[arg(long, value_name = "BITS", value_parser = clap::value_parser!(u32).range(..=32))]
+    leaves: Option<u32>,
     /// Rewrite every segment once in this many batches. Chains are short, so a node's never would
     #[arg(long, value_name = "N", default_value_t = 3)]
     fold_cycle_batches: u64,
@@ -72,6 +75,11 @@ impl Production {
         store.bucket_capacity = self.bucket_capacity.unwrap_or(store.bucket_capacity);
         store.memory_mib = self.memory_mib.unwrap_or(store.memory_mib);
         store.fold_cycle_batches = self.fold_cycle_batches;
+        if let Some(key_bits) = self.leaves {
+            store.fold_cycle_changes = 0;
+            settings.leaves_from_entries = 0;
+            settings.leaf_bits[0] = key_bits;
+        }
         settings
     }
 }

@@ -15,6 +15,10 @@ pub const ALL: &[Scenario] = &[
     }),
     scenario!(torn_and_damaged_caches_cost_only_time, |shape| shape.has_caches = true),
     scenario!(damaged_records_behind_a_sound_cache_are_repaired, cached),
+    scenario!(torn_and_damaged_logs_cost_auditors_only_time, |shape| {
+        shape.leaves_from_entries = 0;
+        shape.fold_cycle_batches = 2;
+    }),
 ];
 
 const FROM_CACHE: &str = "replica: it takes a slice from its cache";
@@ -23,6 +27,7 @@ const DAMAGED: &str = "replica: a slice in use is damaged";
 /// With two slices.
 fn cached(shape: &mut Shape) {
     shape.has_caches = true;
+    shape.leaves_from_entries = 1 << 20;
     shape.slice_bits = 1;
     shape.window = 10;
 }
@@ -67,5 +72,24 @@ fn damaged_records_behind_a_sound_cache_are_repaired(s: &mut Script) -> Result<(
     s.submit_rows(4, credit_all(), Saved)?;
     s.within(20, |s| s.ready_at("nodes", 4))?;
     ensure!(s.times_passed(DAMAGED) > 0, "no start overlooked the damage");
+    s.within(5, |s| s.prove("provers", None, Fresh))
+}
+
+fn torn_and_damaged_logs_cost_auditors_only_time(s: &mut Script) -> Result<()> {
+    for last in [20, 25, 30, 35] {
+        s.submit_all(if last == 20 { 1 } else { last - 4 }..=last)?;
+        s.within(10, |s| s.ready_at("nodes", last))?;
+        s.wait(1)?;
+        s.cut_power("auditors")?;
+        if last > 20 {
+            s.flip_bits("auditors", ".log")?;
+        }
+        s.start("auditors")?;
+        s.within(20, |s| s.ready_at("nodes", last))?;
+    }
+    s.submit_rows(36, credit_all(), Saved)?;
+    s.within(10, |s| s.ready_at("nodes", 36))?;
+    ensure!(s.times_passed("store: a log is merged into its segment") > 0, "no log was merged");
+    ensure!(s.times_passed(DAMAGED) == 0, "a log's damage got into a tree");
     s.within(5, |s| s.prove("provers", None, Fresh))
 }

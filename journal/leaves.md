@@ -1,0 +1,73 @@
+# Auditors keep leaves
+
+## The problem
+
+An auditor of 4 cores and 16 GiB fell behind at 200,000 changes a second on 300 million entries. It read one bucket from its disk for each
+change, and a disk gives 100,000 reads a second. No engine that reads for each change can reach a million. Even with its records in memory it took 3.5 to 4.2 µs
+a change and wrote 340 to 425 bytes, where the hashing and the cache misses need 0.75 to 1.05 µs.
+
+The records, 15 or 19 GB, do not fit. But an auditor proves nothing, and to make a root it needs only each entry's leaf hash and its place.
+
+## The layout
+
+There are three layers, and later work should add to them and not beside them.
+
+| Layer | Code in `crates/store/src/` | Holds | Shared with |
+|---|---|---|---|
+| Upper hashes | `tree.rs`, `subtrees.rs` | Every node down to the cells, and a 64-bit head for each cell | Both engines |
+| Buckets | `leaves/buckets.rs` | Each cell's entries in one block of exactly its size, which the head names. An entry is a leaf, 32 bits of path and a note | |
+| Records | `log/` | The segment, unchanged in format, and a log of sorted runs. `Stored` reads them as one sorted stream | A start, the merge, twins, evidence and `restore` all use that stream |
+
+`Engine` is either kind of slice, and `Engine::refitted` turns one into the other from its own files. `leaves/plan.rs` shares out the memory.
+
+**Records in place, for ledger nodes and proof servers,** should be a third kind of entry in the same buckets: the whole record and its key, with leaves hashed when a bucket is gathered.
+It has no twins to look up. `log/` then replaces the overlay, compaction and the restart cache as it stands, since it already stays behind the oldest retained version.
+What it lacks is readers. A proof of an old root needs the replaced entries, which `Placed` has, beside `undo.rs`'s hashes, and blocks that are freed only once no reader can hold them.
+
+**The light auditor** is the upper layer alone, with a cell's new hash coming from a witness. `Tree::rehash` takes exactly that, and the head's lone bit is the one fact that it must check at a join.
+`hash_each` takes any `Key`, so a witness's shown leaves can go through it.
+
+## Why a short key does not change a verdict
+
+| Case | What happens |
+|---|---|
+| Open form | The note is the amount. The old leaf is hashed again from the change's own tag and asset with that amount, and must equal the one held. That is exact, and needs no fingerprint. It costs four blocks. |
+| Blind form | The note is a 32-bit multiply-shift fingerprint of the path, under multipliers drawn from the system at each opening. |
+| A check fails | The step is undone, the entry's record is read from the disk, and both keep their records in memory as *twins*. Hashed paths do that once in about 500 million inserts. |
+| The root differs | Leaves accuse nobody. Evidence is made from the segment and log by the other engine, and checked by the third-party code. Without evidence, the slice is repaired, and that batch is replayed with records. |
+| A cell passes 255 entries, twins pass 4,096, or look-ups pass their budget | The slice goes to the other engine for 1,000 batches. |
+
+**One case is left to chance.** A ledger can sign a root in which a new blind path has pushed out an entry with its key. An auditor accepts that if the fingerprints are equal too: once in 2³², for each auditor by itself.
+Any other try halts it with evidence, every open auditor always refuses, and the next merge finds it by counting whole paths, unless the ledger has put the entry back by then. No engine of 40 bytes an entry can do better without the disk.
+Eight bytes of fingerprint would make it 2⁻⁶⁴ for 1.1 GiB more, and so cost a level of the tree in 16 GiB.
+
+## Options
+
+| Question | Chosen | Lost, and why |
+|---|---|---|
+| Where a bucket lies | One exact block for each cell, with free lists by size, packed in place at 2% waste | The prototype's pages of eight cells need a table beside the tree and spare room in each. Copying every touched bucket would make undoing trivial, but takes 180 MB for each staged batch of 500,000. |
+| Undoing | The inverse edits, and hashing again | `undo.rs` copies every replaced hash, for readers that an auditor does not have. |
+| Open amounts | 62 bits at one of three decimal scales, and a table for the rest | 96 bits in each entry is 48 bytes, which does not fit. |
+| Reading the log | A cursor for each run, and piles of about 8,000 changes | The whole log in memory is 340 MB for each merge, and 2.8 GB at 2.5 billion entries. |
+| When to merge | The longest log, whenever all pass half of the segments, or three quarters of the disk's room | A threshold for each slice has all 64 come due at once. |
+| A batch that every slice has after a crash | Merges come in rounds, after all logs are synced to one batch | Keeping the last 100 batches out of a merge copies 50 MB of each log at full load: 2.2 to 2.75 times the changes' bytes, by arithmetic. So a stopped auditor's files give one whole batch, and not each of its last 100. |
+| Small slices | Under 16,384 entries they keep records | Nothing is gained there, and leaves cannot take short slices: 64 bytes a change for about 40, and 50 for about 20. |
+
+## What failed
+
+- **Changing engines by way of a restore.** It reused the one procedure, but made an auditor ask the feed for a past batch by its own choice. The conformance suite serves each batch once, and hung. A refit now needs no source.
+- That version also reopened an open slice one batch back, just under the threshold, and took it for crowded.
+- **Refitting at every change of depth.** A slice that hovered at a boundary was rebuilt again and again. One level of slack either way, while memory allows, ended that.
+- **Splitting buckets from the top,** as `hash_each` did. Planning took 15% of the blind profile and 22% of the open. Sorting forks by depth takes 9% and 12%.
+- A build without any link-time optimisation does not inline the hashing kernels, and was a third slower. Do not profile one.
+
+FIGURES
+
+## Next, in order
+
+1. Run the whole process at 300 million entries under a 16 GiB limit, with a kill. Only the engine has been run in that proportion.
+2. Build a refitted slice in the background. Batches now wait for it, about 1.5 s for each four slices of full size, when a ledger has doubled or memory runs short.
+3. Look a twin up by searching the segment and runs. It now reads the slice up to that cell, for up to a second.
+4. A start hashes every record. Saving the cells' hashes with each merge would spare the inner nodes, which are three fifths of its hashing.
+5. Short slices for leaves in the slices that keep records, if mixed auditors prove common.
+6. Every batch still pays for every asset. The spec hashes a touched slice's whole totals, so that part stays. The cloning in `SliceTotals::after`, `Owed::sum` over all slices and `Total`'s long division can go.
