@@ -61,7 +61,34 @@ Eight bytes of fingerprint would make it 2⁻⁶⁴ for 1.1 GiB more, and so cos
 - **Splitting buckets from the top,** as `hash_each` did. Planning took 15% of the blind profile and 22% of the open. Sorting forks by depth takes 9% and 12%.
 - A build without any link-time optimisation does not inline the hashing kernels, and was a third slower. Do not profile one.
 
-FIGURES
+## Figures
+
+These are of the engine and its upkeep alone, at a sixteenth of 300 million entries in 16,000 MiB, with batches of 500,000. Each ran once, on a virtual Xeon with AVX-512 whose 32 cores had a load of 60 to 180, so
+every core was shared. A tenth of the changes were inserts or deletes, and a tenth of the open amounts needed the table.
+
+```sh
+cargo run --release --manifest-path bench/Cargo.toml --bin auditor -- --slice-bits 2 --entries 18750000 \
+  --changes 31250 --memory-mib 1000 --warm-up 600 --batches 600 --threads 3 [--blind]
+```
+
+| | Blind | Open |
+|---|---|---|
+| CPU a change, in ns | 1,970 | 3,890 |
+| Of which the log and merge | 210 | 260 |
+| Target, for the whole process | 2,500 | 3,300 |
+| Bytes written a change, and over the change's own | 127, 2.0 | 99, 2.0 |
+| The leaves and tree, times 16, in GiB | 14.2 | 14.1 |
+| CPU to open from the segments and logs, times 16, in s | 101 | 131 |
+
+On 4 cores that is a start of 25 s blind and 33 s open, before any catching up. **The open form misses both targets.** Memory stands in the way: it leaves buckets of 18, so a change hashes about 35 nodes, where the blind form hashes 20.
+
+| Change, alone, with no merge under way | Blind | Open |
+|---|---|---|
+| Buckets split from the top, and leaves in nine tenths of the memory | 2,205 | 5,574 |
+| Forks sorted by depth, and eleven twelfths | 1,945 | 3,593 |
+
+Those two changes were timed together. By the profiles, most of the blind gain is the first, and most of the open gain the second, which spared some slices buckets of 36.
+A disk with room for 1.4 times the segments, which is 27 GB blind, took between 2.5 and 4 times the changes' bytes in a test. For 24 GB arithmetic gives 4 times, and it has not been run.
 
 ## Next, in order
 
