@@ -37,6 +37,7 @@ mod headers;
 mod history;
 mod keeper;
 mod layers;
+mod levels;
 mod listed_changes;
 mod listing;
 mod marks;

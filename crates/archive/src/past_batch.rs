@@ -15,6 +15,7 @@ use rootbook_store::hash_all;
 use crate::cells::{HEAD_BYTES, join};
 use crate::error::{HistoryError, require};
 use crate::front::Front;
+use crate::levels::Levels;
 use crate::names::Name;
 use crate::prefix::Prefix;
 use crate::remembered::Remembered;
@@ -23,7 +24,7 @@ use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
 
 /// A walk through a [`Cell`] hashes about this many entries again.
-const TWIG_ENTRIES: usize = 512;
+const TWIG_ENTRIES: usize = 64;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -36,7 +37,7 @@ struct Shared {
     run: Run,
     front: Front,
     assets: Arc<AssetList>,
-    cells: Vec<Subtree>,
+    cells: Levels,
 }
 
 /// All the entries under one prefix, in order of path.
@@ -44,8 +45,8 @@ pub struct Cell {
     pub prefix: Prefix,
     pub records: Vec<OpenRecord>,
     pub leaves: Vec<Leaf>,
-    /// All the nodes of one depth under `prefix`.
-    pub(crate) twigs: Vec<Subtree>,
+    /// The nodes from `prefix` down to one depth.
+    pub(crate) twigs: Levels,
 }
 
 impl Cell {
@@ -63,12 +64,12 @@ impl Cell {
                 under.iter().map(|leaf| (leaf.path, leaf.value_hash)).unzip();
             hash_all(lanes, &paths, &lanes.leaves(&paths, &value_hashes), depth as u32)
         };
-        let twigs = prefix.at(depth).map(hash).collect();
+        let twigs = Levels::over(&Vec::from_iter(prefix.at(depth).map(hash)));
         Ok(Self { prefix, records, leaves, twigs })
     }
 
     pub fn subtree(&self) -> Subtree {
-        join(&self.twigs)
+        self.twigs.at(Prefix::ROOT)
     }
 }
 
@@ -93,6 +94,7 @@ impl HistoryStore {
         // Another header in the store says more than the absence of what this one names.
         let ((front, cells), assets, layers) = found.await?;
         let assets = Arc::new(layers.and(assets)?);
+        let cells = Levels::over(&cells);
         Ok(PastBatch(Arc::new(Shared { store, remembered, run, front, assets, cells })))
     }
 
@@ -140,6 +142,11 @@ impl PastBatch {
     }
 
     pub(crate) fn cells(&self) -> &[Subtree] {
+        self.0.cells.lowest()
+    }
+
+    /// From the root down to the cells.
+    pub(crate) fn top(&self) -> &Levels {
         &self.0.cells
     }
 

@@ -7,8 +7,8 @@ use rootbook_protocol::{
     Amount, Hash, Header, OpenRecord, Path, PathProof, Proof, ProofAnswer, Subtree, Tag,
 };
 
-use crate::cells::join;
 use crate::error::HistoryError;
+use crate::levels::Levels;
 use crate::past_batch::{Cell, PastBatch, places_under};
 use crate::prefix::Prefix;
 use crate::spans::Run;
@@ -25,24 +25,11 @@ pub struct Proven {
     pub record: Option<OpenRecord>,
 }
 
-/// Goes on from the node that `siblings` lead to, down to `level`, which has all the nodes of one depth
-/// under it. A lone leaf is lifted, so the walk may end above them.
-fn descend(mut level: &[Subtree], path: &Path, siblings: &mut Vec<Hash>) -> (Prefix, Subtree) {
-    while level.len() > 1 && level.iter().map(|node| node.count).sum::<u64>() > 1 {
-        let (left, right) = level.split_at(level.len() / 2);
-        let (taken, other) =
-            if path.goes_right(siblings.len()) { (right, left) } else { (left, right) };
-        siblings.push(join(other).hash);
-        level = taken;
-    }
-    (Prefix::of(path, siblings.len()), join(level))
-}
-
 impl Cell {
     /// Its walk starts at the cell's top.
     fn walk(&self, path: &Path) -> Proven {
         let mut siblings = vec![Hash::EMPTY; self.prefix.depth()];
-        let (twig, _) = descend(&self.twigs, path, &mut siblings);
+        let (twig, _) = self.twigs.descend(path, &mut siblings);
         let leaves = &self.leaves[places_under(&self.leaves, twig)];
         let mut walk = PathProof::through(leaves, path, twig.depth());
         walk.siblings.splice(..0, siblings.split_off(self.prefix.depth()));
@@ -65,20 +52,19 @@ impl HistoryStore {
 impl PastBatch {
     /// What must be read to prove `path`.
     pub fn cell_of(&self, path: &Path) -> (Prefix, Subtree) {
-        descend(self.cells(), path, &mut Vec::new())
+        self.top().descend(path, &mut Vec::new())
     }
 
     /// One that [`Self::cell_of`] named, checked, and all in memory.
     pub async fn cell(&self, prefix: Prefix) -> Result<Cell, HistoryError> {
-        let places = prefix.numbers_at(self.cells().len().ilog2() as usize);
-        let signed = join(&self.cells()[places.start as usize..places.end as usize]);
+        let signed = self.top().at(prefix);
         let cell = self.clone().claimed_cell(prefix).await?;
         self.require_signed(cell.subtree(), signed).map(|()| cell)
     }
 
     pub fn walk(&self, cell: &Cell, path: &Path) -> Proven {
         let mut siblings = Vec::new();
-        assert_eq!(descend(self.cells(), path, &mut siblings).0, cell.prefix);
+        assert_eq!(self.top().descend(path, &mut siblings).0, cell.prefix);
         let mut proven = cell.walk(path);
         proven.walk.siblings.splice(..0, siblings);
         proven
@@ -121,7 +107,7 @@ impl PastBatch {
         pieces_at_once: usize,
     ) -> Result<Vec<(Path, Proven)>, HistoryError> {
         let mut above = Vec::new();
-        let (prefix, signed) = descend(self.cells(), &paths[0], &mut above);
+        let (prefix, signed) = self.top().descend(&paths[0], &mut above);
         let mut pieces = self.pieces(prefix, signed, pieces_at_once);
         let mut hashes = Vec::new();
         let mut first_leaves = Vec::new();
@@ -132,9 +118,10 @@ impl PastBatch {
             let inside = paths.iter().filter(|path| piece.prefix.contains(path));
             found.extend(inside.map(|path| (*path, piece.walk(path))));
         }
+        let hashes = Levels::over(&hashes);
         for (path, Proven { walk, .. }) in &mut found {
             let mut siblings = above.clone();
-            let (reached, under) = descend(&hashes, path, &mut siblings);
+            let (reached, under) = hashes.descend(path, &mut siblings);
             if under.count == 1 {
                 walk.end = first_leaves.iter().find(|leaf| reached.contains(&leaf.path)).copied();
             }

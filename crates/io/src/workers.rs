@@ -128,7 +128,7 @@ impl Threads {
             urgent_upkeep: Pool::new("urgent", count.div_ceil(2), |_| {
                 scheduling::take_usual_turns()
             })?,
-            history: Pool::new("history", (count / 4).max(2), |_| scheduling::give_way())?,
+            history: Pool::new("history", (count / 2).max(2), |_| scheduling::give_way())?,
         })
     }
 

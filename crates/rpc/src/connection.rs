@@ -128,16 +128,13 @@ pub(crate) async fn turn_away(mut stream: impl Stream, refusal: Refusal) {
 pub(crate) struct Http {
     /// Bounds a request's headers, and how far a response is produced ahead of its reader.
     pub(crate) buffer_bytes: usize,
-    /// Whether a caller who stops sending is still answered. It looks just like one who has left, so
-    /// every handler must then end by itself.
-    pub(crate) half_close: bool,
 }
 
-/// Answers requests until the connection ends.
+/// Answers requests until the connection ends, which also ends the request under way.
 pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
     stream: impl Stream + 'static,
     limits: Limits,
-    Http { buffer_bytes, half_close }: Http,
+    Http { buffer_bytes }: Http,
     handler: impl Fn(Request) -> F,
 ) {
     let after_upgrade = AfterUpgrade::default();
@@ -156,7 +153,6 @@ pub(crate) async fn speak_http<F: Future<Output = Result<Response, Refusal>>>(
         .timer(TokioTimer::new())
         .header_read_timeout(Duration::from_millis(limits.idle_timeout_ms))
         .max_buf_size(buffer_bytes)
-        .half_close(half_close)
         .auto_date_header(false)
         .serve_connection(TokioIo::new(stream), service);
     if let Err(error) = connection.with_upgrades().await {

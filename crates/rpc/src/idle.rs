@@ -31,9 +31,13 @@ struct Record {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    /// It has had no answer yet, or a request is under way.
-    Busy,
+pub(crate) enum Phase {
+    /// It has sent no request yet.
+    New,
+    /// A request has no answer yet.
+    Handling,
+    /// The answer's body has more to give.
+    Sending,
     /// The end of the answer is still in our buffers.
     Flushing,
     IdleSince(Instant),
@@ -41,7 +45,7 @@ enum Phase {
 
 impl IdleList {
     pub(crate) fn watch(&self, arrival: u64, eviction: AbortHandle) -> Arc<Activity> {
-        let record = Record { phase: Phase::Busy, listed_at: None, eviction };
+        let record = Record { phase: Phase::New, listed_at: None, eviction };
         Arc::new(Activity { list: self.clone(), arrival, record: Arc::new(Mutex::new(record)) })
     }
 
@@ -61,7 +65,7 @@ impl IdleList {
                     record.listed_at = Some(since);
                     list.insert((since, arrival), shared.clone());
                 }
-                Phase::Busy | Phase::Flushing => {}
+                Phase::New | Phase::Handling | Phase::Sending | Phase::Flushing => {}
             }
         }
         false
@@ -77,8 +81,12 @@ pub(crate) struct Activity {
 
 impl Activity {
     pub(crate) fn begin_request(self: &Arc<Self>) -> UnderWay {
-        self.record.lock().phase = Phase::Busy;
+        self.record.lock().phase = Phase::Handling;
         UnderWay(self.clone())
+    }
+
+    pub(crate) fn phase(&self) -> Phase {
+        self.record.lock().phase
     }
 
     fn note_flushed(&self) {
@@ -108,6 +116,13 @@ impl Drop for Activity {
 
 /// A request, until its answer's body has given its last byte.
 pub(crate) struct UnderWay(Arc<Activity>);
+
+impl UnderWay {
+    pub(crate) fn answered(self) -> Self {
+        self.0.record.lock().phase = Phase::Sending;
+        self
+    }
+}
 
 impl Drop for UnderWay {
     fn drop(&mut self) {

@@ -30,6 +30,7 @@ mod call;
 mod certificates;
 mod connection;
 mod guarded;
+mod hang_up;
 mod idle;
 mod metered;
 pub mod newest;

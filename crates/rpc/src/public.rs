@@ -16,13 +16,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::connection::{Http, accept_all, admit, speak_http, turn_away};
 use crate::guarded::Guarded;
+use crate::hang_up::Probing;
 use crate::idle::{Activity, IdleList, Watched};
 use crate::reply::LikelyLast;
 use crate::slots::{Newcomer, Slots};
 use crate::{CredentialError, Limits, Refusal, Request, Response, Vitals, reply, tls};
 
-/// Health checks and some proxies half-close as soon as they have sent a request.
-const HTTP: Http = Http { buffer_bytes: 32 * 1024, half_close: true };
+const HTTP: Http = Http { buffer_bytes: 32 * 1024 };
 /// After a stop, time for a busy proxy to use up the connections that it keeps. Each is closed with
 /// an answer, so none closes under a request that is on its way.
 const LAST_REQUESTS: Duration = Duration::from_millis(500);
@@ -106,6 +106,8 @@ impl PublicServer {
 
     /// Serves until `shutdown`. It then refuses new connections, so that a proxy turns to another
     /// server, and takes up to 3.5 s to answer the requests that it has.
+    ///
+    /// A handler's future is dropped soon after its caller has left.
     pub async fn serve<H, F>(self, handler: H, shutdown: CancellationToken)
     where
         H: Fn(Request) -> F + Send + Sync + 'static,
@@ -197,12 +199,13 @@ where
     F: Future<Output = Result<Response, Refusal>>,
 {
     async fn serve(&self, stream: Box<dyn Stream>, activity: Arc<Activity>, newcomer: Newcomer) {
+        let stream = Probing::new(stream, activity.clone());
         let stream = Watched { stream, activity: activity.clone() };
         let newcomer = Mutex::new(Some(newcomer));
         let handler = |request| {
             newcomer.lock().take();
             let under_way = activity.begin_request();
-            async move { Ok(self.answer(request).await.map(|body| body.ending(under_way))) }
+            async move { Ok(self.answer(request).await.map(|body| body.ending(under_way.answered()))) }
         };
         speak_http(stream, self.limits, HTTP, handler).await
     }

@@ -23,8 +23,7 @@ use crate::{Limits, Member, PortKind, Probe, Refusal, Request, Response, Role, R
 /// The member that sent a request, as the roster lists it.
 pub type Caller = Arc<Member>;
 
-/// A member that leaves takes its request's work with it, and some requests have no other end.
-const HTTP: Http = Http { buffer_bytes: 512 * 1024, half_close: false };
+const HTTP: Http = Http { buffer_bytes: 512 * 1024 };
 /// Short, since a member's idle connections do not make way for others.
 const IDLE_TIMEOUT_MS: u64 = 30_000;
 /// The last quarter of a port is for members that hold fewer connections than this.

@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::prover::attestations::{Attestation, Wanted};
 use crate::prover::attesting::{Age, Wait, attest};
 use crate::prover::freshness::{ALLOWED_LAG, Freshness};
-use crate::prover::gate::OwnedPass;
+use crate::prover::gate::{Gate, OwnedPass, Pass};
 use crate::prover::routing::{self, Leeway};
 use crate::prover::server::{Prover, catching_up};
 use crate::prover::{changes, moments, page};
@@ -137,7 +137,7 @@ async fn admit_and_prove(
 ) -> Result<(Answered, Option<OwnedPass>), Refusal> {
     let arrived = Instant::now();
     prover.require_caught_up()?;
-    let _under_way = prover.requests.enter()?;
+    let under_way = prover.requests.enter()?;
     let format = Format::named_by(&request, header::CONTENT_TYPE);
     let mut large = match declared_bytes(&request) {
         Some(..=SMALL_BODY_BYTES) => None,
@@ -152,7 +152,9 @@ async fn admit_and_prove(
         // Proved before the round, during which the oldest root could leave the window. `stale` is
         // then about this server, and not about the batch that was named.
         Some(batch) => {
-            (prove_at(prover, batch, tags, large.as_mut()).await?, prover.freshness(catch_up).await)
+            let mut under_way = Some(under_way);
+            let answered = prove_at(prover, batch, tags, &mut under_way, large.as_mut()).await?;
+            (answered, prover.freshness(catch_up).await)
         }
         None => prove_newest(prover, tags, catch_up).await?,
     };
@@ -166,6 +168,7 @@ async fn prove_at(
     prover: &Prover,
     batch: BatchNumber,
     tags: Vec<Tag>,
+    under_way: &mut Option<Pass<&Gate>>,
     large: Option<&mut OwnedPass>,
 ) -> Result<Answered, Refusal> {
     let recent = async {
@@ -183,7 +186,8 @@ async fn prove_at(
         Err(refusal) if refusal.status == StatusCode::GONE => {}
         answered => return answered,
     }
-    // It may take long, so it gives up its place among the recent ones.
+    // It may take long, so it gives up its places among the recent ones.
+    *under_way = None;
     if let Some(pass) = large {
         pass.move_to(&prover.large_past_requests)?;
     }
@@ -267,7 +271,7 @@ async fn header_by(
 /// The asset list as it was when it had `count` names. A long one is a large answer.
 fn assets(prover: &Prover, count: &str, request: &Request) -> Result<Response, Refusal> {
     prover.require_caught_up()?;
-    let pass = prover.large_past_requests.enter_owned()?;
+    let pass = prover.asset_lists.enter_owned()?;
     let list = prover.newest()?.assets().prefix(parse(count, "the count")?);
     let list = list.ok_or_else(|| Refusal::not_found("this server knows fewer assets"))?;
     let (content_type, bytes) = match Format::named_by(request, header::ACCEPT) {

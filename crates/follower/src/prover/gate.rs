@@ -83,7 +83,15 @@ impl Gate {
 
     /// Takes so many `parts` of one place.
     pub fn enter_with(self: &Arc<Self>, parts: usize) -> Result<OwnedPass, Refusal> {
-        let parts = parts.clamp(1, self.parts);
+        self.enter_parts(parts.clamp(1, self.parts))
+    }
+
+    /// Takes so many whole places.
+    pub fn enter_many(self: &Arc<Self>, places: usize) -> Result<OwnedPass, Refusal> {
+        self.enter_parts(places * self.parts)
+    }
+
+    fn enter_parts(self: &Arc<Self>, parts: usize) -> Result<OwnedPass, Refusal> {
         self.count_in(parts).map(|counted_for| Pass { gate: self.clone(), parts, counted_for })
     }
 

@@ -19,7 +19,7 @@ pub struct Settings {
     pub requests_at_once: usize,
     /// Of those, requests with bodies over 2 KiB, counted until their answers have been read. One
     /// as long as 1,000 tags takes a whole place, and a shorter one its share.
-    /// As many more may be waiting for cosignatures, and as many for the store.
+    /// As many more may be waiting for cosignatures, as many for the store, and as many lists of assets unread.
     pub large_requests_at_once: usize,
     /// Checks and requests for roots that are waiting for a batch or for cosignatures. More get 503.
     pub root_waits_at_once: usize,
@@ -64,9 +64,13 @@ pub struct PastSettings {
     pub at_once: NonZero<u16>,
     /// A request whose tags are in more cells gets 413, unless its batch is held.
     pub cells_per_request: NonZero<usize>,
+    /// Cells that may wait to be rebuilt for portfolios, which are proofs of over 16. A quarter as many
+    /// may wait for shorter proofs. A request that would add more gets 503, and one that joins them is free.
+    pub cells_in_line: NonZero<usize>,
     /// For the cells that were used last.
     pub cache_mib: usize,
-    /// How long one step may take, with its wait for a turn. Then the request gets 503.
+    /// How long one step may take with its wait for a turn, or a request may go without a cell.
+    /// Then the request gets 503.
     pub wait_ms: u64,
 }
 
@@ -74,7 +78,8 @@ impl Default for PastSettings {
     fn default() -> Self {
         let at_once = const { NonZero::new(4).unwrap() };
         let cells_per_request = const { NonZero::new(256).unwrap() };
-        Self { at_once, cells_per_request, cache_mib: 64, wait_ms: 10_000 }
+        let cells_in_line = const { NonZero::new(512).unwrap() };
+        Self { at_once, cells_per_request, cells_in_line, cache_mib: 64, wait_ms: 10_000 }
     }
 }
 

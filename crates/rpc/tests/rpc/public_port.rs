@@ -16,10 +16,20 @@ struct Port {
     number: u16,
     /// Has a permit for each request for `/held` that has arrived.
     arrived: Arc<Semaphore>,
+    /// And for each that has ended, answered or not.
+    ended: Arc<Semaphore>,
     /// Lets those be answered.
     release: CancellationToken,
     shutdown: CancellationToken,
     serving: JoinHandle<()>,
+}
+
+struct Ending(Arc<Semaphore>);
+
+impl Drop for Ending {
+    fn drop(&mut self) {
+        self.0.add_permits(1);
+    }
 }
 
 impl Port {
@@ -35,14 +45,16 @@ impl Port {
         let arrived = Arc::new(Semaphore::new(0));
         let release = CancellationToken::new();
         let shutdown = CancellationToken::new();
-        let shared = (arrived.clone(), release.clone());
+        let ended = Arc::new(Semaphore::new(0));
+        let shared = (arrived.clone(), ended.clone(), release.clone());
         let answer = move |request: Request| {
-            let (arrived, release) = shared.clone();
+            let (arrived, ended, release) = shared.clone();
             async move {
                 if request.uri() == "/large" {
                     return Ok(reply::bytes(vec![0; LARGE_BYTES]));
                 }
                 if request.uri() == "/held" {
+                    let _ending = Ending(ended);
                     arrived.add_permits(1);
                     release.cancelled().await;
                 }
@@ -50,7 +62,7 @@ impl Port {
             }
         };
         let serving = tokio::spawn(server.serve(answer, shutdown.clone()));
-        Self { number, arrived, release, shutdown, serving }
+        Self { number, arrived, ended, release, shutdown, serving }
     }
 
     async fn connect(&self) -> std::io::Result<TcpStream> {
@@ -206,4 +218,38 @@ async fn a_request_that_outlasts_a_stop_is_told_so() {
     port.shutdown.cancel();
     expect(&mut endless, 503).await;
     timeout(PATIENCE, port.serving).await.unwrap().unwrap();
+}
+
+/// Its request once ran to the end, since a caller who has left looks like one who half-closes.
+#[tokio::test]
+async fn a_caller_who_leaves_ends_its_request_and_one_who_half_closes_gets_every_byte_once() {
+    let port = Port::open(8).await;
+    let mut waiting = port.hold().await;
+    waiting.shutdown().await.unwrap();
+    drop(port.hold().await);
+    timeout(PATIENCE, port.ended.acquire()).await.unwrap().unwrap().forget();
+
+    let mut start = [0; 2];
+    waiting.read_exact(&mut start).await.unwrap();
+    assert_eq!(port.ended.available_permits(), 0);
+    port.release.cancel();
+    let mut rest = String::new();
+    timeout(PATIENCE, waiting.read_to_string(&mut rest)).await.unwrap().unwrap();
+    assert_eq!((&start, &*rest), (b"HT", "TP/1.1 204 No Content\r\n\r\n"));
+}
+
+#[tokio::test]
+async fn requests_that_are_sent_together_before_a_half_close_are_answered_in_turn() {
+    let port = Port::open(8).await;
+    let mut user = port.send("/large").await;
+    send(&mut user, "/held").await;
+    user.shutdown().await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    expect(&mut user, 200).await;
+    let mut body = vec![1; LARGE_BYTES];
+    user.read_exact(&mut body).await.unwrap();
+    assert!(body == vec![0; LARGE_BYTES]);
+    sleep(Duration::from_millis(200)).await;
+    port.release.cancel();
+    expect(&mut user, 204).await;
 }

@@ -1,30 +1,20 @@
-//! A past proof, made one cell of the tree at a time.
+//! A past proof, made from the cells of the tree that its tags are in.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rootbook_archive::{Cell, HistoryError, Kept, PastBatch, Proven, Run};
+use rootbook_archive::{Cell, HistoryError, Kept, PastBatch, Prefix, Run};
 use rootbook_protocol::{Header, Path, ProofAnswer, Tag};
 use rootbook_rpc::{Refusal, StatusCode};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
 
-use super::{Past, run_of};
+use super::rebuilds::{CellKey, Line, Wanted};
+use super::{Past, late, run_of};
 use crate::prover::proving::{Walk, checked};
 
-/// Twice what a cell has in a ledger of 300 million entries.
-const LARGE_CELL_ENTRIES: u64 = 150_000;
-
-struct Unfinished {
-    header: Header,
-    tags: Vec<Tag>,
-    /// In order, so that those of one cell are together.
-    paths_left: BTreeSet<Path>,
-    walks: BTreeMap<Path, Walk>,
-}
-
-enum Progress {
-    Unfinished(Box<Unfinished>),
-    Proved(ProofAnswer),
-}
+/// A proof of more cells is a portfolio. A usual account has eight assets.
+const SHORT_PROOF_CELLS: usize = 16;
 
 impl Past {
     /// `header` is from [`Self::header`], and `tags` are not empty.
@@ -33,59 +23,76 @@ impl Past {
         header: Header,
         tags: Vec<Tag>,
     ) -> Result<ProofAnswer, Refusal> {
-        let paths_left = tags.iter().map(Tag::path).collect();
-        let mut proof = Box::new(Unfinished { header, tags, paths_left, walks: BTreeMap::new() });
-        loop {
-            match self.in_turn(|past| async move { past.step(proof).await }).await? {
-                Progress::Unfinished(rest) => proof = rest,
-                Progress::Proved(answer) => return Ok(answer),
-            }
-        }
-    }
-
-    async fn step(&self, mut proof: Box<Unfinished>) -> Result<Progress, Refusal> {
-        let number = proof.header.batch;
-        let kept = self.kept().await?;
-        let batch = match self.open(&kept, run_of(&kept, number)?, &proof.header).await {
-            Ok(batch) => batch,
-            Err(error) => return Err(self.explain(number, error).await),
-        };
-        if proof.walks.is_empty() {
-            self.require_few_cells(&kept, &batch, &proof)?;
-        }
-        let first = proof.paths_left.first().expect("a proof with every walk is finished");
-        let cell = match self.cell(&batch, first).await {
-            Ok(cell) => cell,
-            Err(error) => return Err(self.explain(number, error).await),
-        };
-        for path in proof.paths_left.extract_if(.., |path| cell.prefix.contains(path)) {
-            let Proven { walk, record } = batch.walk(&cell, &path);
-            proof.walks.insert(path, (walk, record));
-        }
-        if !proof.paths_left.is_empty() {
-            return Ok(Progress::Unfinished(proof));
-        }
-        let walks = proof.tags.iter().map(Tag::path).map(|path| (path, proof.walks[&path].clone()));
-        let proved = checked(&proof.header, batch.assets(), &proof.tags, walks);
-        let wrong = || self.unreadable(format!("a proof under batch {number} does not verify"));
-        Ok(Progress::Proved(proved.ok_or_else(wrong)?.answer))
+        let _waiting = self.waiting.enter()?;
+        let planned = self.in_turn(|past| async move {
+            past.plan(&header, &tags).await.map(|(batch, cells)| (batch, cells, tags))
+        });
+        let (batch, cells, tags) = planned.await?;
+        let is_short = cells.iter().map(Wanted::cost).sum::<usize>() <= SHORT_PROOF_CELLS;
+        let line = if is_short { &self.short_line } else { &self.long_line };
+        let walks = self.walk_all(line, &batch, cells).await?;
+        self.take_turn(|past| async move {
+            let walks = tags.iter().map(Tag::path).map(|path| (path, walks[&path].clone()));
+            let proved = checked(&header, batch.assets(), &tags, walks);
+            let wrong =
+                || past.unreadable(format!("a proof under batch {} does not verify", header.batch));
+            Ok(proved.ok_or_else(wrong)?.answer)
+        })
+        .await
     }
 
     /// A held batch takes as many tags as a recent one, since its operator has invited checks of it.
-    fn require_few_cells(
+    async fn plan(
         &self,
-        kept: &Kept,
-        batch: &PastBatch,
-        proof: &Unfinished,
-    ) -> Result<(), Refusal> {
+        header: &Header,
+        tags: &[Tag],
+    ) -> Result<(PastBatch, Vec<Wanted>), Refusal> {
+        let kept = self.kept().await?;
+        let batch = match self.open(&kept, run_of(&kept, header.batch)?, header).await {
+            Ok(batch) => batch,
+            Err(error) => return Err(self.explain(header.batch, error).await),
+        };
+        let mut cells = Vec::<Wanted>::new();
+        for path in BTreeSet::from_iter(tags.iter().map(Tag::path)) {
+            let (prefix, signed) = batch.cell_of(&path);
+            match cells.last_mut().filter(|last| last.prefix == prefix) {
+                Some(last) => last.paths.push(path),
+                None => cells.push(Wanted { prefix, entries: signed.count, paths: vec![path] }),
+            }
+        }
         let most = self.settings.cells_per_request.get();
-        let mut cells = Vec::from_iter(proof.paths_left.iter().map(|path| batch.cell_of(path).0));
-        cells.dedup();
-        if cells.len() <= most || kept.policy.holds().any(|(held, _)| held == proof.header.batch) {
-            return Ok(());
+        if cells.len() <= most || kept.policy.holds().any(|(held, _)| held == header.batch) {
+            return Ok((batch, cells));
         }
         let message = format!("ask about at most {most} tags at a time of a batch this old");
         Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, message))
+    }
+
+    async fn walk_all(
+        self: &Arc<Self>,
+        line: &Arc<Line>,
+        batch: &PastBatch,
+        cells: Vec<Wanted>,
+    ) -> Result<BTreeMap<Path, Walk>, Refusal> {
+        let (sender, mut answers) = mpsc::unbounded_channel();
+        let mut walks = BTreeMap::new();
+        let mut cells = cells.into_iter().peekable();
+        while cells.peek().is_some() {
+            let mut cost = 0;
+            let mut fits = |next: &Wanted| {
+                let is_first = cost == 0;
+                cost += next.cost();
+                is_first || cost <= line.largest_round()
+            };
+            let round = Vec::from_iter(std::iter::from_fn(|| cells.next_if(&mut fits)));
+            let count = round.len();
+            let _in_line = line.join(self, batch, round, &sender)?;
+            for _ in 0..count {
+                let walked = timeout(self.patience(), answers.recv()).await;
+                walks.extend(walked.ok().flatten().ok_or_else(late)??);
+            }
+        }
+        Ok(walks)
     }
 
     async fn open(
@@ -102,17 +109,25 @@ impl Past {
         Ok(batch)
     }
 
-    async fn cell(&self, batch: &PastBatch, path: &Path) -> Result<Arc<Cell>, HistoryError> {
-        let (prefix, signed) = batch.cell_of(path);
-        let _alone = match signed.count > LARGE_CELL_ENTRIES {
+    /// A large one takes much memory, so those are rebuilt one at a time.
+    pub(super) async fn cell(
+        &self,
+        batch: &PastBatch,
+        prefix: Prefix,
+        key: CellKey,
+        is_large: bool,
+    ) -> Result<Arc<Cell>, Refusal> {
+        let _alone = match is_large {
             true => Some(self.large_cells.acquire().await),
             false => None,
         };
-        let key = (batch.front().header().batch, prefix.depth(), prefix.number());
         if let Some(cell) = self.cells.get(key) {
             return Ok(cell);
         }
-        let cell = Arc::new(batch.cell(prefix).await?);
+        let cell = match batch.cell(prefix).await {
+            Ok(cell) => Arc::new(cell),
+            Err(error) => return Err(self.explain(batch.front().header().batch, error).await),
+        };
         self.rebuilt_cells.inc();
         // The least weight keeps their number low on a small ledger.
         let bytes = size_of_val(&*cell.records) + size_of_val(&*cell.leaves);

@@ -1,8 +1,8 @@
 //! Answers from the store, about kept batches that have left the latest roots.
 //!
 //! Anybody may ask, and a proof costs a thousand times what a recent one does. So the work is cut into
-//! steps, which take turns on low-priority threads. A request holds little between its steps, and a
-//! long one goes to the back of the queue after each.
+//! steps, which take turns on low-priority threads. A request holds little between its steps.
+//! Proofs of a few cells, portfolios and lists of changes each have a line, and none gets every turn.
 
 mod cells;
 mod changes;
@@ -11,6 +11,7 @@ mod headers;
 mod holds;
 mod lately;
 mod moments;
+mod rebuilds;
 mod snapshots;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use tokio::time::{Instant, timeout};
 pub use self::changes::Listed;
 use self::lately::Lately;
 pub use self::moments::Place;
+use self::rebuilds::{CellKey, Line};
 use crate::prover::gate::Gate;
 use crate::prover::settings::{PastSettings, Settings};
 
@@ -39,6 +41,8 @@ const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
 const HEADERS_KEPT: usize = 16_384;
 /// Each may remember up to 64 MiB.
 const OPEN_BATCHES: usize = 4;
+/// A quarter of the port at most, so that the past keeps no user from the newest root.
+const WAITING_PROOFS: usize = 2_048;
 /// Each takes about 20 MB while it is sent.
 const SLICES_AT_ONCE: usize = 64;
 const COSIGNED_BATCHES_KEPT: usize = 256;
@@ -61,6 +65,10 @@ pub struct Past {
     trust: LiveTrust,
     settings: PastSettings,
     queue: Gate,
+    /// Proofs that wait for cells. Their work is counted in the lines, so many may.
+    waiting: Gate,
+    short_line: Arc<Line>,
+    long_line: Arc<Line>,
     slices: Arc<Gate>,
     turns: Arc<Semaphore>,
     list_turns: Arc<Semaphore>,
@@ -71,8 +79,7 @@ pub struct Past {
     ancestor: Mutex<Option<Header>>,
     headers: Lately<BatchNumber, SignedHeader>,
     batches: Lately<BatchNumber, (Run, PastBatch)>,
-    /// By batch, and by the depth and number of their prefix.
-    cells: Lately<(BatchNumber, usize, u64), Arc<Cell>>,
+    cells: Lately<CellKey, Arc<Cell>>,
     cosignatures: Lately<BatchNumber, (Instant, Cosigned)>,
     /// The first header from each time on.
     moments: Lately<u64, SignedHeader>,
@@ -89,6 +96,8 @@ impl Past {
         settings: &Settings,
     ) -> Arc<Self> {
         let help = "Cells rebuilt from the store, for proofs under past batches";
+        let turns = usize::from(settings.past.at_once.get());
+        let cells = settings.past.cells_in_line.get();
         Arc::new(Self {
             workers: host.workers.clone(),
             policy: RecentPolicy::of(history),
@@ -97,9 +106,12 @@ impl Past {
             trust,
             settings: settings.past,
             queue: Gate::new(settings.pinned_requests_at_once, "requests about past batches"),
+            waiting: Gate::new(WAITING_PROOFS, "proofs under past batches"),
+            short_line: Line::new(cells.div_ceil(4), "cells to rebuild for short proofs", turns),
+            long_line: Line::new(cells, "cells to rebuild for portfolios", (turns - 1).max(1)),
             slices: Arc::new(Gate::new(SLICES_AT_ONCE, "slices of past batches")),
-            turns: Arc::new(Semaphore::new(settings.past.at_once.get().into())),
-            list_turns: Arc::new(Semaphore::new(settings.past.at_once.get().div_ceil(2).into())),
+            turns: Arc::new(Semaphore::new(turns)),
+            list_turns: Arc::new(Semaphore::new(turns.div_ceil(2))),
             large_cells: Semaphore::new(1),
             complained: Mutex::default(),
             ancestor: Mutex::default(),
@@ -121,6 +133,18 @@ impl Past {
         F: Future<Output = Result<T, Refusal>> + Send + 'static,
     {
         let _place = self.queue.enter()?;
+        self.take_turn(step).await
+    }
+
+    /// For work that has been admitted.
+    async fn take_turn<T, F>(
+        self: &Arc<Self>,
+        step: impl FnOnce(Arc<Self>) -> F,
+    ) -> Result<T, Refusal>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Refusal>> + Send + 'static,
+    {
         let work = async {
             let turn = self.turns.clone().acquire_owned().await;
             let step = step(self.clone());

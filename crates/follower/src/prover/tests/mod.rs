@@ -9,6 +9,7 @@ mod ledger;
 mod moments;
 mod overload;
 mod past;
+mod past_crowds;
 mod ranges;
 mod refusals;
 mod rollback_answer;
