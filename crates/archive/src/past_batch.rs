@@ -30,14 +30,15 @@ const TWIG_ENTRIES: usize = 64;
 #[derive(Clone)]
 pub struct PastBatch(Arc<Shared>);
 
+#[derive(Clone)]
 struct Shared {
     /// It reads through `remembered`.
-    store: HistoryStore,
+    store: Arc<HistoryStore>,
     remembered: Arc<Remembered>,
     run: Run,
-    front: Front,
+    front: Arc<Front>,
     assets: Arc<AssetList>,
-    cells: Levels,
+    cells: Arc<Levels>,
 }
 
 /// All the entries under one prefix, in order of path.
@@ -84,8 +85,7 @@ impl HistoryStore {
     /// Fails with [`HistoryError::Missing`] until the batch and all before it are stored.
     pub async fn past_batch(&self, run: Run, header: &Header) -> Result<PastBatch, HistoryError> {
         let remembered = Arc::new(Remembered::new(self.objects.clone()));
-        let store = Self::over_paced(remembered.clone(), self.ledger, self.slicing)
-            .with_parts_of(self.part_versions);
+        let store = self.through(remembered.clone());
         let found = try_join3(
             store.front_and_cells(run, header),
             store.assets(header).map(Ok),
@@ -94,8 +94,14 @@ impl HistoryStore {
         // Another header in the store says more than the absence of what this one names.
         let ((front, cells), assets, layers) = found.await?;
         let assets = Arc::new(layers.and(assets)?);
-        let cells = Levels::over(&cells);
+        let front = Arc::new(front);
+        let cells = Arc::new(Levels::over(&cells));
         Ok(PastBatch(Arc::new(Shared { store, remembered, run, front, assets, cells })))
+    }
+
+    fn through(&self, remembered: Arc<Remembered>) -> Arc<Self> {
+        let store = Self::over_paced(remembered, self.ledger, self.slicing);
+        Arc::new(store.with_parts_of(self.part_versions))
     }
 
     async fn front_and_cells(
@@ -133,6 +139,16 @@ impl HistoryStore {
 }
 
 impl PastBatch {
+    /// The same batch, for a reader who will go through so many of its cells in order. If those are
+    /// most, it reads the store in fewer and longer pieces.
+    pub fn for_reading(&self, cells: usize) -> Self {
+        if 2 * cells <= self.cells().len() || cells == 1 {
+            return self.clone();
+        }
+        let store = self.0.store.through(Arc::new(self.0.remembered.reading_ahead()));
+        Self(Arc::new(Shared { store, ..Shared::clone(&self.0) }))
+    }
+
     pub fn front(&self) -> &Front {
         &self.0.front
     }

@@ -95,7 +95,8 @@ impl PastBatch {
             by_cell.entry(Prefix::of(path, depth).number()).or_default().push(*path);
         }
         let pieces_each = (PIECES_AT_ONCE / by_cell.len().max(2)).max(1);
-        let cells = by_cell.into_values().map(|paths| self.prove_in_cell(paths, pieces_each));
+        let batch = self.for_reading(by_cell.len());
+        let cells = by_cell.into_values().map(|paths| batch.prove_in_cell(paths, pieces_each));
         let cells = stream::iter(Vec::from_iter(cells)).buffer_unordered(PIECES_AT_ONCE);
         let proven = BTreeMap::from_iter(cells.try_concat().await?);
         Ok(paths.iter().map(|path| proven[path].clone()).collect())

@@ -93,3 +93,22 @@ async fn a_folder_and_a_bucket_hold_a_history_from_genesis() {
         task.await.unwrap();
     }
 }
+
+/// Each cell once read every block and batch for itself.
+#[tokio::test]
+async fn a_proof_of_most_cells_reads_each_small_object_about_once() {
+    let ledger = Ledger::new(4, 5, 400, BatchNumber::GENESIS, BatchNumber(150));
+    let memory = MemoryStore::new(0);
+    let store = ledger.open(memory.objects()).with_parts_of(1 << 20);
+    ledger.upload(&store).await;
+    ledger.pack(&store, Level::Small).await.unwrap();
+    let model = &ledger.batches[&ledger.last()].1;
+    let paths = Vec::from_iter(model.entries.keys().copied());
+    let batch = store.past_batch(ledger.run, ledger.header(ledger.last())).await.unwrap();
+    let before = memory.requests();
+    for (path, proven) in paths.iter().zip(batch.prove(&paths).await.unwrap()) {
+        assert_eq!(proven.walk, model.walk(path));
+    }
+    // A snapshot, two blocks and 22 batches.
+    assert!(memory.requests() - before <= 25, "{}", memory.requests() - before);
+}

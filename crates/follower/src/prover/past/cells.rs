@@ -62,7 +62,7 @@ impl Past {
         }
         let most = self.settings.cells_per_request.get();
         if cells.len() <= most || kept.policy.holds().any(|(held, _)| held == header.batch) {
-            return Ok((batch, cells));
+            return Ok((batch.for_reading(cells.len()), cells));
         }
         let message = format!("ask about at most {most} tags at a time of a batch this old");
         Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, message))
