@@ -481,6 +481,13 @@ paths:
           in: query
           description: Wait until this many auditors cover every slice. By default, until the server's own trust file is met. The answer may still have fewer.
           schema: {type: integer, minimum: 0}
+        - name: cosigned
+          in: query
+          description: |
+            If the newest root still lacks those cosigners after the wait, answer under the newest of the latest roots that has them, as `stale`.
+            The answer then has `behind` too, in binary as a last `u64`. The wait is 0 by default, and is skipped while the auditors are further behind than it is long.
+            The request may name no batch.
+          schema: {type: boolean, default: false}
         - name: wait_ms
           in: query
           description: How long after its arrival the request may wait for cosigners. More than 10,000 counts as 10,000.
@@ -698,7 +705,7 @@ paths:
       description: Every members' port answers this too, to any member but the backup and the desk, for its own role. On the public port, `OPTIONS` gives 204 or 503 likewise.
       responses:
         "200":
-          description: It has caught up since it started, holds the latest 100 roots and has not halted. It may be stale.
+          description: It has caught up since it started, holds the latest 100 roots and has not halted. It may be stale. On the public port, some server also answers it for every key range that it lacks.
           content: *text
         "503": {$ref: "#/components/responses/AskAnother"}
 
@@ -718,7 +725,7 @@ components:
     CatchUp:
       name: catch_up
       in: query
-      description: With no `batch`, first wait up to 1 s for every batch that was published before the request.
+      description: With no `batch`, first wait up to 1 s for every batch that was published before the request. A server that knows the ledger to be silent answers `stale` in 20 ms.
       schema: {type: boolean, default: false}
     Seen:
       name: rootbook-seen
@@ -1088,6 +1095,7 @@ components:
         header: {$ref: "#/components/schemas/Attested/properties/header"}
         handovers: {$ref: "#/components/schemas/Attested/properties/handovers"}
         cosignatures: {$ref: "#/components/schemas/Attested/properties/cosignatures"}
+        behind: {type: integer, minimum: 0, description: Only with `cosigned=true`. How many later batches the server has.}
     Trust:
       type: object
       description: "`docs/spec.md` says what each field demands."

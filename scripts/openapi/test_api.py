@@ -180,6 +180,7 @@ def test_proofs_and_roots_come_in_both_forms(cluster: Cluster) -> None:
     assert bytes.fromhex(attested["header"]) in encoded
     both = call(public, "getCheck", {"tags": [TAG, "00" * 32]}).expect(200)
     assert both == answer | attested | {"stale": both["stale"]}
+    assert call(public, "getCheck", {"tags": [TAG]}, cosigned="true").expect(200)["behind"] >= 0
     checked = call(public, "getCheck", binary, cosigners=1, wait_ms=0).expect(200)
     assert checked.startswith(b"RBR\x01") and checked.endswith(encoded)
     trust = json.loads((cluster.path / "trust.json").read_text())
@@ -212,7 +213,7 @@ def test_a_proof_server_refuses_what_it_cannot_answer(cluster: Cluster) -> None:
     call(public, "getProof", b"", {f"X-{n}": "x" for n in range(200)}).expect(431)
     call(public, "getRoot", batch="first").expect(400)
     call(public, "getRoot", batch=1000).expect(404)
-    for id in range(10, 120):
+    for id in range(10, 136):
         save_empty_batch(cluster, id)
     call(public, "getProof", {"tags": [TAG], "batch": 0}).expect(200)
     rootbook("pin", "-c", cluster.path, "--batch", 0)

@@ -334,3 +334,30 @@ async fn a_batch_passes_for_a_time_only_if_its_cosigned_successor_closed_then_or
     let uncosigned = prove_at(Mock { forge_successor: |_| 1, ..HONEST }, 1).await;
     assert!(matches!(uncosigned, Err(MomentError::Prove(ProveError::NotCosigned { .. }))));
 }
+
+/// Each call once waited out the silent server's whole time-out.
+#[tokio::test]
+async fn a_silent_server_is_left_long_before_its_time_out_and_then_asked_last() {
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", silent.local_addr().unwrap());
+    let for_ever = Duration::from_secs(3600);
+    let first = ProofServer::new(Arc::new(Tcp), &url, None).unwrap().with_timeout(for_ever);
+    let with = async |other: Mock| {
+        ProofClient::new(vec![first.clone(), other.start().await], trust()).with_patience(for_ever)
+    };
+    let client = with(Mock { is_early: true, ..HONEST }).await;
+    for batch in [None, Some(BATCH), None, None] {
+        let proven = tokio::time::timeout(for_ever / 60, prove(client.clone(), "BTC", batch)).await;
+        assert_eq!(proven.unwrap().unwrap().receipt.batch, BATCH);
+    }
+    let mut callers = 0;
+    while tokio::time::timeout(Duration::from_millis(50), silent.accept()).await.is_ok() {
+        callers += 1;
+    }
+    // A call that tries it makes two connections.
+    assert!((2..8).contains(&callers), "{callers}");
+
+    // This one has its cosignatures only in a later round.
+    let proven = tokio::time::timeout(for_ever / 60, prove(with(HONEST).await, "BTC", None)).await;
+    assert_eq!(proven.unwrap().unwrap().statement.cosigners, 3);
+}

@@ -72,7 +72,7 @@ pub use start::StartTimer;
 pub use tracing;
 pub use turns::Turns;
 pub use uptime::Uptime;
-pub use workers::{Inline, Lane, Threads, Workers};
+pub use workers::{Inline, Lane, READ_THREADS, Threads, Workers};
 
 /// Everything outside the process, as one node sees it.
 #[derive(Clone)]

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::num::NonZero;
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -19,6 +20,8 @@ pub enum Lane {
     Compute,
     /// Reads, writes and syncs that somebody is waiting for.
     Disk,
+    /// Small reads for users, of which a disk takes many at once. No flood of them holds up a sync.
+    Reads,
     /// Snapshots, checks and the like, at low priority.
     Background,
     /// Compaction and scrubbing, at low priority.
@@ -105,6 +108,8 @@ impl dyn Workers {
 pub struct Threads {
     compute: Pool,
     disk: Pool,
+    /// Started when first needed, which on most nodes is never.
+    reads: OnceLock<Option<Pool>>,
     background: Pool,
     upkeep: Pool,
     urgent_upkeep: Pool,
@@ -112,6 +117,8 @@ pub struct Threads {
 }
 
 const DISK_THREADS: usize = 8;
+/// Of [`Lane::Reads`]. A disk that takes 1 ms then gives 64,000 reads a second.
+pub const READ_THREADS: usize = 64;
 
 impl Threads {
     /// With `compute_threads` 0, there is one for each core.
@@ -123,6 +130,7 @@ impl Threads {
         Ok(Self {
             compute: Pool::new("compute", count, move |n| scheduling::settle_to_compute(n, count))?,
             disk: Pool::new("disk", DISK_THREADS, |_| scheduling::take_short_turns())?,
+            reads: OnceLock::new(),
             background: Pool::new("background", (count / 2).max(2), |_| scheduling::give_way())?,
             upkeep: Pool::new("upkeep", count.div_ceil(2), |_| scheduling::give_way())?,
             urgent_upkeep: Pool::new("urgent", count.div_ceil(2), |_| {
@@ -136,6 +144,10 @@ impl Threads {
         match lane {
             Lane::Compute => &self.compute,
             Lane::Disk => &self.disk,
+            Lane::Reads => {
+                let start = || Pool::new("reads", READ_THREADS, |_| scheduling::take_short_turns());
+                self.reads.get_or_init(|| start().ok()).as_ref().unwrap_or(&self.background)
+            }
             Lane::Background => &self.background,
             Lane::Upkeep => &self.upkeep,
             Lane::UrgentUpkeep => &self.urgent_upkeep,

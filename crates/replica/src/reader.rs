@@ -261,6 +261,11 @@ impl<R: StoredRecord> Pinned<R> {
         info.header().slicing.slice_of(&info.top_tree.path_to_prove(path))
     }
 
+    /// Whether [`Self::prove`] may have to wait for the disk.
+    pub fn reads_disk(&self, path: &Path) -> bool {
+        self.view.slice(self.slice_to_prove(path)).is_some_and(|tree| tree.reads_disk())
+    }
+
     /// The walk from the root, and the entry at `path` if there is one. Neither is checked.
     pub fn prove(&self, path: &Path) -> Result<Walk<R>, ProveError> {
         self.finish(path, &self.begin_if_quick(path)?)

@@ -173,7 +173,7 @@ impl<R: StoredRecord> Replica<R> {
     pub(crate) fn remember(&mut self, info: &Arc<BatchInfo>) {
         self.upkeep.learn_assets(&info.assets);
         self.infos.insert(info.batch(), info.clone());
-        if self.infos.len() > self.settings.retained_versions() {
+        if self.infos.len() > self.settings.retained_versions() + self.settings.spare_versions {
             self.infos.pop_first();
         }
     }

@@ -32,6 +32,9 @@ pub struct Settings {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hashing: Option<Hashing>,
     pub store: rootbook_store::Settings,
+    /// How many of the store's versions are [spare](Self::with_spare_versions).
+    #[serde(skip)]
+    pub spare_versions: usize,
 }
 
 impl Default for Settings {
@@ -46,6 +49,7 @@ impl Default for Settings {
             scrub_records_per_s: 100_000,
             hashing: None,
             store: rootbook_store::Settings::default(),
+            spare_versions: 0,
         }
     }
 }
@@ -58,8 +62,15 @@ impl Settings {
         settings
     }
 
+    /// Keeps so many more versions while it runs. A restore does not bring those back.
+    pub fn with_spare_versions(mut self, versions: usize) -> Self {
+        self.store.retained_versions = self.retained_versions() + versions;
+        Self { spare_versions: versions, ..self }
+    }
+
+    /// Without the spare ones.
     pub fn retained_versions(&self) -> usize {
-        self.store.retained_versions.max(1)
+        self.store.retained_versions.saturating_sub(self.spare_versions).max(1)
     }
 
     /// A stride's deltas turn into changes that are not yet compacted, so the two share their

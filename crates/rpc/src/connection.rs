@@ -48,7 +48,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            connections: 16_384,
+            connections: 32_768,
             connections_per_member: 256,
             handshake_timeout_ms: 5_000,
             idle_timeout_ms: 1_000_000,

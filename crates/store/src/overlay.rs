@@ -180,6 +180,10 @@ impl<R: Record> Overlay<R> {
         }
     }
 
+    pub fn has_spilled(&self) -> bool {
+        self.spilled > 0
+    }
+
     /// The bytes of each chunk in memory that has no change after `number`, oldest first.
     pub fn spillable(&self, number: u64) -> impl Iterator<Item = Vec<u8>> {
         (self.first_chunk + self.spilled as u64..number / CHUNK_CHANGES).map_while(|chunk| {

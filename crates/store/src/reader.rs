@@ -72,6 +72,12 @@ impl<R: Hashable> Reader<R> {
         self.shared.state().segment.piece.batch()
     }
 
+    /// Whether a proof may have to wait for the disk.
+    pub fn reads_disk(&self) -> bool {
+        let state = self.shared.state();
+        !state.segment.is_in_memory() || state.overlay.has_spilled()
+    }
+
     /// The slice's durable segment, to send as a snapshot piece.
     pub fn piece(&self) -> Piece<R> {
         self.shared.state().segment.piece.clone()

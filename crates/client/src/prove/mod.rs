@@ -1,9 +1,12 @@
 //! Fetches a proof and its cosignatures, and hands over a receipt only once it verifies.
 
 mod address;
+mod fallback;
+mod in_turn;
 mod moment;
 mod server;
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -15,11 +18,13 @@ use rootbook_protocol::{
 use rootbook_rpc::{CallError, StatusCode};
 use tokio::time::Instant;
 
+use self::in_turn::in_turn;
 use crate::trust_files::TrustFiles;
 
 pub use address::{is_loopback, require_private};
+pub use fallback::Behind;
 pub use moment::MomentError;
-pub use server::{FetchError, ProofServer};
+pub use server::{CosignedAnswer, FetchError, ProofServer};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(5);
 /// How long one server may keep us waiting for cosignatures before we ask the next.
@@ -74,10 +79,6 @@ impl ProveError {
         matches!(self, Self::NoServers | Self::Fetch { .. })
     }
 
-    fn is_time_out(&self) -> bool {
-        matches!(self, Self::Fetch { error: FetchError::Failed(CallError::TimedOut), .. })
-    }
-
     /// The server that will not prove so many assets at once.
     fn overasked(&self) -> Option<&str> {
         let Self::Fetch { url, error: FetchError::Failed(error) } = self else { return None };
@@ -90,6 +91,8 @@ impl ProveError {
             Self::NotCosigned { .. } | Self::Fetch { error: FetchError::Unavailable(_), .. } => {
                 true
             }
+            // As when a balancer cuts the calls to a server that has fallen silent.
+            Self::Fetch { error: FetchError::Failed(CallError::Broken(_)), .. } => true,
             Self::Fetch { error: FetchError::NotYet(_) | FetchError::TooOld(_), .. } => {
                 named.is_none()
             }
@@ -98,7 +101,8 @@ impl ProveError {
     }
 }
 
-/// Asks its servers in order, and believes none of them.
+/// Asks its servers in order, and believes none of them. It turns from a silent one in 0.6 s, and then
+/// asks that one last.
 #[derive(Clone)]
 pub struct ProofClient {
     servers: Vec<ProofServer>,
@@ -112,8 +116,8 @@ struct Question<'a> {
     assets: &'a [Asset],
     request: ProofRequest,
     deadline: Instant,
-    /// Set once no server has had a named batch at hand. It may have to come from a disk.
-    is_patient: bool,
+    /// Each server gets a whole first turn, however long the others took.
+    is_first_round: bool,
 }
 
 /// What is kept of one address's answers from call to call.
@@ -144,7 +148,8 @@ impl Question<'_> {
     ) -> Result<AttestedAnswer, FetchError> {
         let answer = match kept {
             Kept::Answer(answer) => answer.clone(),
-            _ if self.is_patient => {
+            // It may have to come from a disk, or from the store.
+            _ if self.request.batch.is_some() => {
                 return server.fetch_patiently(&self.request, cosigners, wait).await;
             }
             _ => return server.fetch_attested(&self.request, cosigners, wait).await,
@@ -176,7 +181,7 @@ impl ProofClient {
     }
 
     /// Proves the account's balance of `asset`, or its absence, at `batch` or at the newest root.
-    /// The receipt is stale only if no server gave a fresh one.
+    /// The receipt is stale only if no server gave a fresh one that is cosigned.
     pub async fn prove(
         &self,
         credential: &Credential,
@@ -196,45 +201,65 @@ impl ProofClient {
         assets: &[Asset],
         batch: Option<BatchNumber>,
     ) -> Result<ProvenJointly, ProveError> {
-        let tag = |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset);
-        let request = ProofRequest { batch, tags: assets.iter().map(tag).collect() };
-        request.validate().map_err(|_| ProveError::AssetCount { asked: assets.len() })?;
+        match batch {
+            Some(_) => self.prove_under(credential, assets, batch).await,
+            None => Ok(self.prove_newest(credential, assets).await?.0),
+        }
+    }
+
+    /// Under exactly that batch, or the newest.
+    async fn prove_under(
+        &self,
+        credential: &Credential,
+        assets: &[Asset],
+        batch: Option<BatchNumber>,
+    ) -> Result<ProvenJointly, ProveError> {
+        let request = request_for(credential, assets, batch)?;
         let deadline = Instant::now() + self.patience;
-        let mut question = Question { credential, assets, request, deadline, is_patient: false };
+        let mut question = Question { credential, assets, request, deadline, is_first_round: true };
         let mut answers = vec![Kept::Nothing; self.servers.len()];
         let mut stale: Option<ProvenJointly> = None;
-        let mut is_first_round = true;
         loop {
-            let mut failures = Vec::new();
+            let mut calls = Vec::new();
             for (server, answer) in self.servers.iter().zip(&mut answers) {
-                let asked = Instant::now();
-                match self.ask(server, &question, answer).await {
-                    Ok(proven) if !proven.receipt.stale => return Ok(proven),
+                let question = &question;
+                calls.push((server, async move {
+                    let asked = Instant::now();
+                    match self.ask(server, question, answer).await {
+                        Ok(proven) if !proven.receipt.stale => Break(proven),
+                        other => Continue((other, asked.elapsed())),
+                    }
+                }));
+            }
+            let outcomes = match in_turn(calls, |(outcome, _)| lacks_only_cosigners(outcome)).await
+            {
+                Break(proven) => return Ok(proven),
+                Continue(outcomes) => outcomes,
+            };
+            let mut failures = Vec::new();
+            let mut lost = Duration::ZERO;
+            for (outcome, took) in outcomes {
+                match outcome {
                     Ok(proven) => {
                         stale =
                             stale.into_iter().chain([proven]).max_by_key(|one| one.receipt.batch);
                     }
                     Err(failure) => {
-                        // Or silent servers would leave the next no time to get its cosignatures.
-                        if is_first_round && matches!(failure, ProveError::Fetch { .. }) {
-                            question.deadline += asked.elapsed();
+                        if matches!(failure, ProveError::Fetch { .. }) {
+                            lost = lost.max(took);
                         }
                         failures.push(failure);
                     }
                 }
             }
-            is_first_round = false;
+            // Or silent servers would leave the others no time to get their cosignatures.
+            if std::mem::take(&mut question.is_first_round) {
+                question.deadline += lost;
+            }
             if let Some(url) = failures.iter().find_map(ProveError::overasked)
                 && let Some(batch) = batch.filter(|_| assets.len() > 1 && stale.is_none())
             {
                 return self.prove_in_halves(credential, assets, batch, url).await;
-            }
-            let may_be_on_disk = batch.is_some() && failures.iter().any(ProveError::is_time_out);
-            if may_be_on_disk
-                && stale.is_none()
-                && !std::mem::replace(&mut question.is_patient, true)
-            {
-                continue;
             }
             let fresh_is_due = answers.iter().any(Kept::is_fresh);
             let is_worth_waiting =
@@ -259,7 +284,7 @@ impl ProofClient {
         Box::pin(async move {
             let mut parts = Vec::new();
             for half in assets.chunks(assets.len().div_ceil(2)) {
-                parts.push(self.prove_all(credential, half, Some(batch)).await?.receipt);
+                parts.push(self.prove_under(credential, half, Some(batch)).await?.receipt);
             }
             let invalid = |error| ProveError::Invalid { url: url.into(), error };
             if parts[0].header.header != parts[1].header.header {
@@ -274,16 +299,27 @@ impl ProofClient {
 
     /// All that the ledger had under a trusted header, in the ledger's order.
     pub async fn assets(&self, header: &Header) -> Result<Vec<Asset>, ProveError> {
-        let mut failure = ProveError::NoServers;
-        for server in &self.servers {
+        let ask = async |server: &ProofServer| {
             let error = match server.assets(header.asset_count).await {
-                Ok(list) if list.digest() == header.assets => return Ok(list.names()),
+                Ok(list) if list.digest() == header.assets => return Break(list.names()),
                 Ok(_) => CallError::Malformed("its asset list is not the signed one".into()).into(),
                 Err(error) => error,
             };
-            failure = ProveError::Fetch { url: server.url().into(), error };
+            Continue(ProveError::Fetch { url: server.url().into(), error })
+        };
+        let mut calls = Vec::new();
+        for server in &self.servers {
+            calls.push((server, ask(server)));
         }
-        Err(failure)
+        match in_turn(calls, |_| false).await {
+            Break(names) => Ok(names),
+            Continue(mut failures) => Err(failures.pop().unwrap_or(ProveError::NoServers)),
+        }
+    }
+
+    /// A server knows nothing of the user's trust file, so it is given this as a first guess.
+    fn least_cosigners(&self) -> usize {
+        self.files.newest.require.iter().map(|one| one.at_least).max().unwrap_or(0)
     }
 
     /// One server's turn. `kept` holds its answer afterwards only if cosignatures are still due.
@@ -293,12 +329,13 @@ impl ProofClient {
         question: &Question<'_>,
         kept: &mut Kept,
     ) -> Result<ProvenJointly, ProveError> {
-        let Question { credential, assets, request, deadline, .. } = question;
+        let Question { credential, assets, request, deadline, is_first_round } = question;
         let failed = |error| ProveError::Fetch { url: server.url().into(), error };
         let invalid = |error| ProveError::Invalid { url: server.url().into(), error };
-        let turn_end = (Instant::now() + TURN).min(*deadline);
+        let end = if *is_first_round { Instant::now() + self.patience } else { *deadline };
+        let turn_end = (Instant::now() + TURN).min(end);
         let newest = &self.files.newest;
-        let mut wanted = newest.require.iter().map(|one| one.at_least).max().unwrap_or(0);
+        let mut wanted = self.least_cosigners();
         loop {
             let wait = turn_end.saturating_duration_since(Instant::now());
             let AttestedAnswer { answer, attested } =
@@ -330,4 +367,20 @@ impl ProofClient {
             }
         }
     }
+}
+
+/// That server is worth asking again, sooner than a silent one is worth waiting for.
+fn lacks_only_cosigners<T>(outcome: &Result<T, ProveError>) -> bool {
+    matches!(outcome, Err(ProveError::NotCosigned { .. }))
+}
+
+fn request_for(
+    credential: &Credential,
+    assets: &[Asset],
+    batch: Option<BatchNumber>,
+) -> Result<ProofRequest, ProveError> {
+    let tag = |asset| credential.proof_key.nonce(asset).tag(credential.account(), asset);
+    let request = ProofRequest { batch, tags: assets.iter().map(tag).collect() };
+    request.validate().map_err(|_| ProveError::AssetCount { asked: assets.len() })?;
+    Ok(request)
 }

@@ -1,10 +1,13 @@
 //! A proof at a time, with the check that its batch is the last that closed before that time.
 
+use std::ops::ControlFlow::{Break, Continue};
+
 use rootbook_io::Retry;
 use rootbook_protocol::{
     Asset, Credential, Dated, Header, Moment, ReceiptError, TrustError, Trusted,
 };
 
+use super::in_turn::in_turn;
 use super::{ProofClient, ProofServer, ProveError, ProvenJointly, RETRY_PAUSE, TURN};
 
 /// All but the last two are a server's word.
@@ -47,13 +50,20 @@ impl ProofClient {
     async fn first_from(&self, time_ms: u64) -> Result<Header, MomentError> {
         let mut retry = Retry::every(RETRY_PAUSE).within(self.patience);
         loop {
-            let mut failures = Vec::new();
+            let mut calls = Vec::new();
             for server in &self.servers {
-                match self.ask_about(server, time_ms).await {
-                    Err(MomentError::Prove(failure)) => failures.push(failure),
-                    answer => return answer,
-                }
+                calls.push((server, async move {
+                    match self.ask_about(server, time_ms).await {
+                        Err(MomentError::Prove(failure)) => Continue(failure),
+                        answer => Break(answer),
+                    }
+                }));
             }
+            let failures =
+                match in_turn(calls, |it| matches!(it, ProveError::NotCosigned { .. })).await {
+                    Break(answer) => return answer,
+                    Continue(failures) => failures,
+                };
             if !failures.iter().any(|failure| failure.may_pass(None)) || !retry.again().await {
                 let failure = failures.into_iter().max_by_key(ProveError::weight);
                 return Err(failure.unwrap_or(ProveError::NoServers).into());

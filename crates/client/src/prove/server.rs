@@ -4,11 +4,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rootbook_io::Network;
 use rootbook_protocol::{
-    AssetList, Attested, AttestedAnswer, BatchNumber, Encoded, Moment, ProofAnswer, ProofRequest,
+    AssetList, Attested, AttestedAnswer, BatchNumber, DecodeError, Encoded, Moment, ProofAnswer,
+    ProofRequest, Reader,
 };
 use rootbook_rpc::{Call, CallError, Peer, StatusCode, header, reply};
+use tokio::time::{Instant, sleep};
 
 use super::require_private;
 
@@ -16,6 +19,8 @@ const ANSWER_LIMIT_BYTES: usize = 16 << 20;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Well above a proof from disk with tags in every slice, at 300 million entries.
 const LONGEST_PROOF: Duration = Duration::from_secs(600);
+/// How long a silent server is asked last, before one call tries it again.
+const PASSED_OVER: Duration = Duration::from_secs(5);
 const TURNED_AWAY: &str = "it closed the connection at once, as an overloaded server does";
 const NO_CHECKS: &str =
     "it has no POST /v1/checks, so it is older than this program, or not a proof server";
@@ -27,6 +32,28 @@ const NO_MOMENTS: &str =
 pub struct ProofServer {
     peer: Peer,
     timeout: Duration,
+    /// When it was found silent or last put on trial, unless it has answered since.
+    silent: Arc<Mutex<Option<Instant>>>,
+}
+
+/// An answer under the newest root that is cosigned.
+#[derive(serde::Deserialize)]
+pub struct CosignedAnswer {
+    #[serde(flatten)]
+    pub checked: AttestedAnswer,
+    /// How many later batches the server says that it has.
+    pub behind: u64,
+}
+
+impl Encoded for CosignedAnswer {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.checked.write(out);
+        out.extend(self.behind.to_be_bytes());
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self { checked: AttestedAnswer::read(reader)?, behind: reader.u64()? })
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +99,9 @@ fn is_turned_away(cause: &io::Error) -> bool {
 }
 
 impl ProofServer {
+    /// After so long with no answer, a server is asked whether it [shows life](Self::shows_life).
+    pub const QUIET: Duration = Duration::from_millis(300);
+
     /// An `https` server's certificate must come from `authority_pem`, or without one, from an
     /// authority that the operating system trusts. Plain HTTP is [for loopback only](require_private).
     pub fn new(
@@ -90,7 +120,8 @@ impl ProofServer {
         url: &str,
         authority_pem: Option<&str>,
     ) -> io::Result<Self> {
-        Ok(Self { peer: Peer::public(network, url, authority_pem)?, timeout: DEFAULT_TIMEOUT })
+        let peer = Peer::public(network, url, authority_pem)?;
+        Ok(Self { peer, timeout: DEFAULT_TIMEOUT, silent: Arc::default() })
     }
 
     /// Bounds each call, beyond any wait that it asks for. The default is 3 s.
@@ -100,7 +131,7 @@ impl ProofServer {
 
     /// The same server over connections of its own. Called by one task, that is one connection.
     pub fn dedicated(&self) -> Self {
-        Self { peer: self.peer.dedicated(), timeout: self.timeout }
+        Self { peer: self.peer.dedicated(), ..self.clone() }
     }
 
     /// For a caller that speaks HTTP itself.
@@ -144,6 +175,18 @@ impl ProofServer {
         Err(FetchError::Unavailable(NO_CHECKS.into()))
     }
 
+    /// Under the newest root that has `cosigners`, or with none given, that meets the server's own trust
+    /// file. If that is not the newest of all, the answer is stale.
+    pub async fn fetch_cosigned(
+        &self,
+        request: &ProofRequest,
+        cosigners: Option<usize>,
+    ) -> Result<CosignedAnswer, FetchError> {
+        let count = cosigners.map_or(String::new(), |count| format!("&cosigners={count}"));
+        let path = format!("/v1/checks?catch_up=true&cosigned=true{count}");
+        self.post(&path, request, Duration::ZERO).await
+    }
+
     /// Like [`Self::fetch_attested`], but waits for as long as the server shows that it is alive.
     pub(super) async fn fetch_patiently(
         &self,
@@ -166,14 +209,45 @@ impl ProofServer {
         }
     }
 
+    /// Whether it answers a health check within [`Self::QUIET`].
+    pub async fn shows_life(&self) -> bool {
+        self.peer.get("/healthz").timeout(Self::QUIET).send_unchecked().await.is_ok()
+    }
+
+    /// For a call that has just begun. A server that is only slow to answer it is not silent.
+    pub(super) async fn until_silent(&self) {
+        let mut pause = Self::QUIET;
+        loop {
+            sleep(pause).await;
+            if !self.shows_life().await {
+                *self.silent.lock() = Some(Instant::now());
+                return;
+            }
+            pause = self.timeout.min(2 * pause);
+        }
+    }
+
+    /// Whether to ask others first. Now and then it says no, so that one call finds out if it is back.
+    pub(super) fn is_passed_over(&self) -> bool {
+        match &mut *self.silent.lock() {
+            Some(since) if since.elapsed() >= PASSED_OVER => {
+                *since = Instant::now();
+                false
+            }
+            since => since.is_some(),
+        }
+    }
+
     async fn while_alive<T>(
         &self,
         call: impl Future<Output = Result<T, FetchError>>,
     ) -> Result<T, FetchError> {
         let silence = async {
+            // Most calls end sooner, and so need no second connection.
+            sleep(self.timeout / 3).await;
             loop {
                 match self.peer.get("/healthz").timeout(self.timeout).send_unchecked().await {
-                    Ok(_) => tokio::time::sleep(self.timeout).await,
+                    Ok(_) => sleep(self.timeout).await,
                     Err(error) => return error,
                 }
             }
@@ -218,7 +292,9 @@ impl ProofServer {
         wait: Duration,
     ) -> Result<T, FetchError> {
         let call = self.peer.post(path, request.encode()).repeatable();
-        decoded(call.timeout(self.timeout + wait)).await
+        let answer = decoded(call.timeout(self.timeout + wait)).await?;
+        *self.silent.lock() = None;
+        Ok(answer)
     }
 }
 

@@ -24,7 +24,8 @@ pub enum Age {
 
 #[derive(Clone, Copy)]
 pub struct Wait {
-    wanted: Wanted,
+    pub wanted: Wanted,
+    pub longest: Duration,
     pub deadline: Instant,
 }
 
@@ -33,7 +34,8 @@ impl Wait {
     pub fn of(request: &Request, wanted: Wanted, wait_ms: u64) -> Result<Self, Refusal> {
         let wanted = query(request.uri(), "cosigners")?.map_or(wanted, Wanted::Cosigners);
         let wait_ms = query(request.uri(), "wait_ms")?.unwrap_or(wait_ms).min(LONGEST_WAIT_MS);
-        Ok(Self { wanted, deadline: Instant::now() + Duration::from_millis(wait_ms) })
+        let longest = Duration::from_millis(wait_ms);
+        Ok(Self { wanted, longest, deadline: Instant::now() + longest })
     }
 
     /// Whether whoever asks the same later could do with this answer, though more may sign.

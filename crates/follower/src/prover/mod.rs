@@ -6,19 +6,23 @@
 //! The way of one proof, numbered as in `docs/design.md`:
 //!
 //! 1. The user posts tags.
-//! 2. `api::checks` admits the request, on one of the port's event loops.
+//! 2. `api::checks` has `answering` admit the request, on one of the port's event loops.
 //! 3. `freshness` asks the ledger nodes, in a round that all waiting requests share, whether this
 //!    server is up to date. That decides the answer's `stale` flag.
 //! 4. `routing` sends on the tags whose slices other servers hold, if there are any.
 //! 5. `Prover::prove` walks this server's own slices, on the same thread unless the list of tags is
-//!    long. For an older batch, `past` reads the store instead.
+//!    long or the records are on disk. For an older batch, `past` reads the store instead.
 //! 6. `proving::checked` joins the walks, and verifies the proof as its user will.
-//! 7. `attesting` adds the root's header, and waits for its cosignatures.
+//! 7. `attesting` adds the root's header, and waits for its cosignatures. If the user asks, `cosigned`
+//!    goes back to the newest root that has them.
 
+mod answering;
 mod api;
 mod attestations;
 mod attesting;
 mod changes;
+mod cosigned;
+mod format;
 mod freshness;
 mod gate;
 mod handovers;
@@ -84,8 +88,8 @@ pub async fn run(
     let is_unconfirmed = Arc::new(AtomicBool::new(crate::unconfirmed::mark_if_empty(&host).await));
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
-    let mut follower =
-        Follower::new(host.clone(), feed.clone(), settings.replica.clone()).with_short_slices(true);
+    let replica = settings.replica.clone().with_spare_versions(settings.spare_versions());
+    let mut follower = Follower::new(host.clone(), feed.clone(), replica).with_short_slices(true);
     let past = Past::new(
         &host,
         history.clone(),
@@ -123,10 +127,9 @@ pub async fn run(
         }
     }));
     let reader = prover.reader.clone();
+    let roots = PROVABLE_ROOTS + u64::from(settings.spare_roots);
     let oldest_wanted = move || {
-        reader
-            .window()
-            .map_or(BatchNumber::GENESIS, |held| held.end().saturating_sub(PROVABLE_ROOTS))
+        reader.window().map_or(BatchNumber::GENESIS, |held| held.end().saturating_sub(roots))
     };
     let accepted_totals = follower.accepted_totals();
     let keeping_up = async {

@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
-use rootbook_io::{Host, Lane, Turns, reached};
+use rootbook_io::{Host, Lane, READ_THREADS, Turns, reached};
 use rootbook_protocol::{BatchNumber, ProofRequest, SignedHeader, SigningKey, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_rpc::{NodeStatus, Refusal, Role, State, StatusCode, Transport};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::prover::Settings;
 use crate::prover::attestations::Attestations;
@@ -22,7 +22,7 @@ use crate::prover::live_totals::LiveTotals;
 use crate::prover::meters::Meters;
 use crate::prover::past::Past;
 use crate::prover::proving::{Proved, prove, prove_slowly};
-use crate::prover::routing::Holders;
+use crate::prover::routing::{Holders, Reach};
 use crate::prover::saved_deltas::SavedDeltas;
 
 /// A batch further ahead than this is refused without a wait.
@@ -33,6 +33,11 @@ const INLINE_TAGS: usize = 16;
 const LONG_PROOFS_AT_ONCE: usize = 6;
 /// With the long proofs, this still leaves that thread free.
 const DISK_PROOFS_AT_ONCE: usize = 1;
+/// Proofs that are reading a record from the disk, or waiting to. A disk that takes 1 ms clears so many
+/// in a tenth of a second.
+const COLD_PROOFS_AT_ONCE: usize = 4_096;
+/// While the ledger is silent, a patient caller waits only this long to hear that it is back.
+const SILENT_LEDGER_WAIT: Duration = Duration::from_millis(20);
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 const DAMAGED: &str = "the proof server is repairing damaged slices";
 /// The detail of a server that drops an auditor's cosignatures.
@@ -46,6 +51,7 @@ pub struct Prover {
     pub handovers: Handovers,
     pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
+    pub reach: Reach,
     pub past: Arc<Past>,
     pub lister: Lister,
     pub totals: LiveTotals,
@@ -67,6 +73,10 @@ pub struct Prover {
     /// Proofs that wait for the disk have limits of their own, and so crowd out no others.
     disk_requests: Gate,
     disk_proofs: Turns,
+    cold_requests: Gate,
+    cold_proofs: Turns,
+    /// Whether the last round that a patient caller saw end had heard too few ledger nodes.
+    was_unheard: AtomicBool,
     progress: watch::Receiver<Progress>,
     has_caught_up: AtomicBool,
     /// The latest batch that it has given an answer at.
@@ -105,6 +115,7 @@ impl Prover {
             handovers: Handovers::default(),
             freshness_checker: FreshnessChecker::default(),
             holders: Holders::new(transport.clone(), settings.routing),
+            reach: Reach::default(),
             past,
             lister: Lister::new(key, transport.clone()),
             transport: transport.clone(),
@@ -114,6 +125,9 @@ impl Prover {
                 "requests that read the disk",
             ),
             disk_proofs: Turns::new(host.workers.clone(), Lane::Disk, DISK_PROOFS_AT_ONCE),
+            cold_requests: Gate::new(COLD_PROOFS_AT_ONCE, "proofs that wait for its disk"),
+            cold_proofs: Turns::new(host.workers.clone(), Lane::Reads, READ_THREADS),
+            was_unheard: AtomicBool::new(false),
             trust,
             slices: settings.replica.slices,
             largest_batch: settings.replica.store.largest_batch,
@@ -196,10 +210,26 @@ impl Prover {
         if self.is_halted() {
             Freshness::Stale
         } else if patient {
-            self.freshness_checker.next_round().await
+            self.patient_round().await
         } else {
             self.freshness_checker.check().await
         }
+    }
+
+    /// A server that is behind is worth the wait, since it is catching up. A silent ledger is not.
+    async fn patient_round(&self) -> Freshness {
+        let round = self.freshness_checker.next_round();
+        let was_unheard = self.was_unheard.load(Ordering::Relaxed);
+        let freshness = if was_unheard && self.freshness_checker.is_out_of_touch() {
+            Box::pin(timeout(SILENT_LEDGER_WAIT, round)).await.unwrap_or(Freshness::Stale)
+        } else {
+            round.await
+        };
+        // Every core reads it, so it is written only when it changes.
+        if was_unheard != (freshness == Freshness::Stale) {
+            self.was_unheard.store(!was_unheard, Ordering::Relaxed);
+        }
+        freshness
     }
 
     pub fn answered(&self) -> BatchNumber {
@@ -253,7 +283,11 @@ impl Prover {
 
     /// Whether this server's own slices are enough to prove `tag`.
     pub fn holds(&self, pinned: &Pinned, tag: &Tag) -> bool {
-        self.slices.is_none_or(|range| range.contains(pinned.slice_to_prove(&tag.path())))
+        self.slices.is_none() || self.holds_slice(pinned.slice_to_prove(&tag.path()))
+    }
+
+    pub fn holds_slice(&self, slice: usize) -> bool {
+        self.slices.is_none_or(|range| range.contains(slice))
     }
 
     fn refuse(&self, batch: BatchNumber, error: PinError) -> Refusal {
@@ -281,8 +315,14 @@ impl Prover {
     /// From this server's own slices.
     pub async fn prove(&self, pinned: Pinned, tags: Vec<Tag>) -> Result<Proved, Refusal> {
         let (batch, count) = (pinned.published().batch(), tags.len());
-        let from_memory = move || (prove(&pinned, &tags), pinned, tags);
-        let (mut proved, pinned, tags) = self.work(count, from_memory).await;
+        let is_cold = count <= INLINE_TAGS && tags.iter().any(|it| pinned.reads_disk(&it.path()));
+        let quickly = move || (prove(&pinned, &tags), pinned, tags);
+        let (mut proved, pinned, tags) = if is_cold {
+            let _under_way = self.cold_requests.enter()?;
+            Box::pin(self.cold_proofs.run(quickly)).await
+        } else {
+            self.work(count, quickly).await
+        };
         if let Err(ProveError::Slow) = proved {
             reached!("prover: a recent root is proved from its records");
             let _under_way = self.disk_requests.enter()?;

@@ -22,10 +22,14 @@ pub struct Settings {
     /// As many more may be waiting for cosignatures, as many for the store, and as many lists of assets unread.
     pub large_requests_at_once: usize,
     /// Checks and requests for roots that are waiting for a batch or for cosignatures. More get 503.
+    /// One that waits costs only its connection, so this is three quarters of `limits.connections`.
     pub root_waits_at_once: usize,
     /// Requests that wait for the store, about batches before the latest roots. As many more may read
     /// the disk, for a root that memory has no room for. More get 503.
     pub pinned_requests_at_once: usize,
+    /// Roots that stay in memory after they have left the window, for each 100 that it has. So a request
+    /// which was made just in time needs nothing from the store.
+    pub spare_roots: u8,
     pub past: PastSettings,
     pub rounds: RoundSettings,
     pub routing: RoutingSettings,
@@ -41,10 +45,11 @@ impl Default for Settings {
         Self {
             public_address: "127.0.0.1:7100".into(),
             batch_wait_ms: 1_000,
-            requests_at_once: 8_192,
+            requests_at_once: 24_576,
             large_requests_at_once: 128,
-            root_waits_at_once: 4_096,
+            root_waits_at_once: 24_576,
             pinned_requests_at_once: 256,
+            spare_roots: 16,
             past: PastSettings::default(),
             rounds: RoundSettings::default(),
             routing: RoutingSettings::default(),
@@ -53,6 +58,12 @@ impl Default for Settings {
             cosignature_store: CosignatureStoreSettings::default(),
             replica: rootbook_replica::Settings::default(),
         }
+    }
+}
+
+impl Settings {
+    pub(crate) fn spare_versions(&self) -> usize {
+        self.replica.retained_versions() * usize::from(self.spare_roots) / 100
     }
 }
 

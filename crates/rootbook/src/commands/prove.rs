@@ -202,13 +202,14 @@ impl Asking<'_> {
             when.prove(self.asker().await?, (client, files), credential, assets).await
         };
         Ok(match &client {
+            Some(client) if !when.needs_a_search() && when.batch.is_none() => {
+                let (proven, behind) = client.prove_newest(credential, assets).await?;
+                behind.into_iter().for_each(|behind| note(format!("warning: {behind}")));
+                proven
+            }
             Some(client) if !when.needs_a_search() => {
                 match client.prove_all(credential, assets, when.batch).await {
-                    Err(error)
-                        if error.is_for_want_of_a_server()
-                            && when.batch.is_some()
-                            && !flags.names_a_server() =>
-                    {
+                    Err(error) if error.is_for_want_of_a_server() && !flags.names_a_server() => {
                         from_store(None).await.map_err(|failure| {
                             match failure.downcast_ref().is_some_and(PastError::is_verdict) {
                                 true => failure,

@@ -37,6 +37,8 @@ fn assert_proves(shell: &Shell, batch: u64) {
 #[test]
 fn a_pin_outlasts_the_retention_and_its_end_costs_no_other_batch() {
     let shell = Shell::with_cluster("--relays 1 --provers 2 --auditors 1 --slice-bits 2");
+    // With spare roots, it would still have the batch before the floor in memory.
+    shell.configure("prover-1", "settings.spare_roots = 0");
     let names =
         ["ledger-1", "prover-2", "ledger-2", "ledger-3", "relay-1", "prover-1", "auditor-1"];
     let [ledger, prover, _others @ ..] = names.map(|node| shell.start(&format!("node c/{node}")));

@@ -102,7 +102,9 @@ fn an_outside_auditor_counts_once_its_parts_cover_every_slice() {
 
     high.stop(Signal::KILL);
     shell.submit(BatchId(2), "kim,BTC,1").json(0);
-    shell.run("prove -c c kim BTC").fails_with("1 of the 2");
+    let fallen_back = shell.run("prove -c c kim BTC");
+    assert!(fallen_back.stderr.contains("1 of the 2"), "{}", fallen_back.stderr);
+    assert_eq!(fallen_back.json(0)["batch"], 1);
     shell.run("auditor revoke -c c --name high").fails_with("--require");
     shell.run("auditor revoke -c c --name maker --require 1").succeeds();
     assert!(!shell.run("status -c c").succeeds().contains("maker"));

@@ -72,6 +72,10 @@ impl<R: Record> Segment<R> {
         self.piece.encoded(self.piece.count() - unread as u64, records).map(|_| records)
     }
 
+    pub fn is_in_memory(&self) -> bool {
+        self.is_mapped.load(Relaxed)
+    }
+
     pub fn wants_warming(&self) -> bool {
         self.wants_warming.load(Relaxed)
     }

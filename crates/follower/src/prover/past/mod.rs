@@ -41,7 +41,7 @@ const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
 const HEADERS_KEPT: usize = 16_384;
 /// Each may remember up to 64 MiB.
 const OPEN_BATCHES: usize = 4;
-/// A quarter of the port at most, so that the past keeps no user from the newest root.
+/// A small part of the port, so that the past keeps no user from the newest root.
 const WAITING_PROOFS: usize = 2_048;
 /// Each takes about 20 MB while it is sent.
 const SLICES_AT_ONCE: usize = 64;

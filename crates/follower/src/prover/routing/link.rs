@@ -20,9 +20,9 @@ use super::share::{Question, frames, split_id};
 /// How many fit in the time that a holder may be silent.
 const HEARTBEATS: u32 = 4;
 
-/// Twice the requests that a server admits. Only a holder that talks and does not answer or read
+/// More than the requests that a server admits. Only a holder that talks and does not answer or read
 /// comes near it.
-const MOST_KEPT: usize = 16_384;
+const MOST_KEPT: usize = 32_768;
 
 /// It connects when it is first needed, and again after a failure.
 pub struct Link {

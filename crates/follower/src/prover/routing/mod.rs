@@ -7,10 +7,12 @@
 
 mod holders;
 mod link;
+mod reach;
 mod recent;
 mod serving;
 pub mod share;
 
 pub use self::holders::Holders;
+pub use self::reach::Reach;
 pub use self::recent::{Leeway, prove};
 pub use self::serving::serve as serve_shares;

@@ -3,6 +3,8 @@
 mod caching;
 mod changes;
 mod checks;
+mod cold;
+mod cosigned;
 mod crowds;
 mod halting;
 mod ledger;
@@ -40,6 +42,7 @@ fn patient() -> Settings {
         public_address,
         rounds: giving_up_after(60_000),
         batch_wait_ms: 60_000,
+        spare_roots: 0,
         ..Settings::default()
     }
 }

@@ -197,3 +197,18 @@ async fn an_empty_server_whose_feed_has_no_live_pieces_gets_every_root_from_stor
         }
     }
 }
+
+/// A request that was made just in time once cost a rebuild, and a crowd of them jammed the past.
+#[tokio::test]
+async fn a_root_that_has_just_left_the_latest_hundred_needs_no_store() {
+    let mut ledger = ledger_at(3).await;
+    let spare_roots = Settings::default().spare_roots;
+    let running = Running::start(&ledger, Settings { spare_roots, ..patient() }).await;
+    ledger.publish(127).await;
+    eventually(async || running.server.root(Some(BatchNumber(130)), 0, PATIENCE).await.ok()).await;
+    ledger.store.empty();
+    let oldest = 31 - u64::from(spare_roots);
+    let asked = request(Some(BatchNumber(oldest)), 0..4);
+    check(&ledger, &running.server.fetch(&asked).await.unwrap(), 0..4);
+    assert_eq!(statuses(&running, oldest - 1).await, [503; 2]);
+}

@@ -37,7 +37,8 @@ async fn start_on(ledger: &Ledger, number: u16, host: Host, mut settings: Settin
     settings.public_address = format!("localhost:{}", 80 + number);
     settings.replica.slices = transport.roster().named(transport.name()).unwrap().slices();
     let running = Running::spawn_on(ledger, transport, host, settings);
-    eventually(async || running.server.ready().await.ok()).await;
+    // It is ready only once the other range has a holder.
+    eventually(async || running.server.root(None, 0, Duration::ZERO).await.ok()).await;
     running
 }
 
@@ -411,4 +412,18 @@ async fn a_holder_has_connections_for_many_copies_of_another_server() {
     for _ in 0..20 * 16 {
         links.push(connect(&holder).await.expect("it is let in"));
     }
+}
+
+/// A balancer once kept sending users to a server that could answer only half of them.
+#[tokio::test]
+async fn a_server_is_ready_only_while_it_reaches_every_range() {
+    let ledger = Ledger::start().await;
+    let Running { server, .. } = start(&ledger, 1, patient()).await;
+    let unready = async || server.ready().await.err().map(|refusal| refusal.to_string());
+    assert_eq!(unready().await.unwrap(), "no server that holds slice 1 answers");
+    impostor(&ledger, |_| std::future::pending()).await;
+    let holder = start(&ledger, 3, patient()).await;
+    eventually(async || server.ready().await.ok()).await;
+    holder.stop().await;
+    eventually(unready).await;
 }
