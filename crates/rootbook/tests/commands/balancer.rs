@@ -1,4 +1,4 @@
-//! Two proof servers share one address, behind a real nginx that deals out calls in turn.
+//! Two proof servers share one address, behind a real nginx or HAProxy.
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -6,18 +6,65 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use rootbook_protocol::{BatchId, BatchNumber};
+use rustix::process::Signal;
 
-use crate::nginx::Nginx;
+use crate::nginx::Proxy;
 use crate::shell::{Shell, eventually, own_ports};
 
-/// `of_each` follows each server's address, and `settings` are for the proxy.
-fn balance(shell: &Shell, port: u16, of_each: &str, settings: &str) -> Nginx {
+const NGINX: &str = include_str!("../../../../packaging/balancers/nginx.conf");
+const HAPROXY: &str = include_str!("../../../../packaging/balancers/haproxy.cfg");
+
+struct Balancer {
+    _proxy: Proxy,
+    port: u16,
+}
+
+impl Balancer {
+    /// It deals out calls in turn, and tries none again.
+    fn bare(shell: &Shell) -> Self {
+        let port = own_ports();
+        let servers = with_servers(shell, "server 192.0.2.1:7100; server 192.0.2.2:7100;");
+        Self { _proxy: Proxy::nginx(shell, port, &servers, ""), port }
+    }
+
+    fn nginx(shell: &Shell) -> Self {
+        let port = own_ports();
+        let site = with_servers(shell, NGINX)
+            .replace("443 ssl", &format!("127.0.0.1:{port}"))
+            .replace("ssl_certificate", "# ssl_certificate");
+        Self { _proxy: Proxy::nginx_with(shell, port, &site), port }
+    }
+
+    fn haproxy(shell: &Shell) -> Self {
+        let port = own_ports();
+        let settings = with_servers(shell, HAPROXY)
+            .replace(":443 ssl crt /etc/haproxy/proofs.pem", &format!("127.0.0.1:{port}"))
+            .replace("maxconn 60000", "maxconn 100\n    nbthread 1");
+        shell.write("haproxy.cfg", settings);
+        let mut haproxy = Command::new("haproxy");
+        haproxy.args(["-db", "-f"]).arg(shell.path("haproxy.cfg"));
+        Self { _proxy: Proxy::start(haproxy, port), port }
+    }
+
+    fn status_of(&self, path: &str, fields: &str) -> String {
+        let body = format!(r#"{{{fields} "tags": ["{}"]}}"#, "ab".repeat(32));
+        let mut stream = TcpStream::connect(("127.0.0.1", self.port)).unwrap();
+        write!(stream, "POST {path} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+            .unwrap();
+        std::io::read_to_string(stream).unwrap().split(' ').nth(1).unwrap().to_owned()
+    }
+}
+
+/// Puts the cluster's two proof servers in place of the examples.
+fn with_servers(shell: &Shell, settings: &str) -> String {
     let roster: toml::Table = shell.read("c/exchange/roster.toml").parse().unwrap();
     let members = roster["members"].as_array().unwrap().iter();
     let urls = members.filter_map(|member| member.get("public_url")?.as_str());
-    let servers =
-        String::from_iter(urls.map(|url| url.replace("http://", "server ") + of_each + ";"));
-    Nginx::start(shell, port, &servers, settings)
+    let addresses = Vec::from_iter(urls.map(|url| url.trim_start_matches("http://")));
+    let own =
+        settings.replace("192.0.2.1:7100", addresses[0]).replace("192.0.2.2:7100", addresses[1]);
+    assert!(!own.contains("192.0.2."));
+    own
 }
 
 /// A check was once two calls, and the second server lacked the batch that the first had proved.
@@ -42,8 +89,8 @@ fn one_stale_server_fails_no_check() {
     shell.wait_for_node("prover-1", "ready", Some(BatchNumber(12)));
     eventually("the last batch is cosigned", || proves("prover-1"));
 
-    let port = own_ports();
-    let _nginx = balance(&shell, port, "", "");
+    let nginx = Balancer::bare(&shell);
+    let port = nginx.port;
     shell.write("key", shell.run("key -c c 1002").succeeds());
     let as_user = format!("--url http://127.0.0.1:{port} --trust c/trust.json --proof-key key");
     for (flags, balances) in [("", &["14", "2"][..]), ("--batch 11", &["13"])] {
@@ -59,29 +106,42 @@ fn one_stale_server_fails_no_check() {
 
 /// nginx counts each answer that it retries as the server's failure, unless it is told not to.
 #[test]
-fn with_the_manuals_settings_one_users_refusal_stops_nobody_else() {
-    let manual = include_str!("../../../../docs/operator.md");
-    let row = manual.lines().find(|line| line.starts_with("| nginx |")).unwrap();
-    let mut quoted = row.split('`').skip(1).step_by(2);
-    let settings = quoted.next().unwrap();
-    let of_each =
-        String::from_iter(quoted.filter(|it| it.contains('=')).map(|it| format!(" {it}")));
-
+fn with_the_packaged_settings_one_users_refusal_stops_nobody_else() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 2 --relays 0 --auditors 0");
     let _up = shell.up();
-    let port = own_ports();
-    let _nginx = balance(&shell, port, &of_each, settings);
-    let status_of = |path: &str, fields: &str| {
-        let body = format!(r#"{{{fields} "tags": ["{}"]}}"#, "ab".repeat(32));
-        let mut stream = TcpStream::connect(("127.0.0.1", port)).unwrap();
-        write!(stream, "POST {path} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len())
-            .unwrap();
-        std::io::read_to_string(stream).unwrap().split(' ').nth(1).unwrap().to_owned()
-    };
+    let nginx = Balancer::nginx(&shell);
     for _ in 0..2 {
-        assert_eq!(status_of("/v1/changes", r#""from_batch": 0, "to_batch": 99,"#), "503");
-        assert_eq!(status_of("/v1/proofs", ""), "200");
+        assert_eq!(nginx.status_of("/v1/changes", r#""from_batch": 0, "to_batch": 99,"#), "503");
+        assert_eq!(nginx.status_of("/v1/proofs", ""), "200");
     }
+}
+
+fn a_slow_answer_comes_and_a_silent_server_fails_no_check(start: impl Fn(&Shell) -> Balancer) {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 2 --relays 0 --auditors 0");
+    let nodes = ["ledger-1", "prover-1", "prover-2"].map(|it| shell.start(&format!("node c/{it}")));
+    for name in ["prover-1", "prover-2"] {
+        shell.wait_for_node(name, "ready", Some(BatchNumber::GENESIS));
+    }
+    shell.write("key", shell.run("key -c c 1002").succeeds());
+    let balancer = start(&shell);
+    assert_eq!(balancer.status_of("/v1/checks?cosigners=1&wait_ms=2500", ""), "200");
+
+    nodes[1].signal(Signal::STOP);
+    let url = format!("http://127.0.0.1:{}", balancer.port);
+    for flags in ["", "--batch 0", ""] {
+        let line = format!("prove 1002 BTC --url {url} --trust c --proof-key key {flags}");
+        assert_eq!(shell.run(&line).json(0)["balance"], "2");
+    }
+}
+
+#[test]
+fn behind_nginx_a_slow_answer_comes_and_a_silent_server_fails_no_check() {
+    a_slow_answer_comes_and_a_silent_server_fails_no_check(Balancer::nginx);
+}
+
+#[test]
+fn behind_haproxy_a_slow_answer_comes_and_a_silent_server_fails_no_check() {
+    a_slow_answer_comes_and_a_silent_server_fails_no_check(Balancer::haproxy);
 }
 
 /// A pool grows with no change to the roster. Only the one at the roster's address is a witness.

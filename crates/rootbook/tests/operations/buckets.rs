@@ -12,7 +12,7 @@ use rootbook_objects::{Access, Faults, Location, MemoryStore, Objects, S3Server,
 use rootbook_recovery::{Recovery, Restoring};
 use tokio::runtime::Runtime;
 
-use crate::nginx::Nginx;
+use crate::nginx::Proxy;
 use crate::shell::{Shell, own_ports};
 use crate::site::{SMALL, Site, THIS_BUILD};
 use crate::stores::{start_ledger, stop_ledger, wait_until_ledger_says};
@@ -182,7 +182,7 @@ fn init_refuses_a_proxy_that_limits_bodies_and_names_the_limit() {
         let port = own_ports();
         let upstream = format!("server {};", server.address());
         let settings = format!("proxy_set_header Host $http_host; client_max_body_size {limit};");
-        let _proxy = Nginx::start(&shell, port, &upstream, &settings);
+        let _proxy = Proxy::nginx(&shell, port, &upstream, &settings);
         shell.set_variables(S3Server::variables_through(([127, 0, 0, 1], port).into()));
         let store = server.location(limit);
         let ran = shell.run(&format!("init c --genesis books.csv --store {store} {SMALL}"));

@@ -5,7 +5,7 @@ use std::fs;
 use rootbook_objects::EtcdCluster;
 use rustix::process::Signal;
 
-use crate::nginx::Nginx;
+use crate::nginx::Proxy;
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 use crate::stores::{start_ledger, stop_ledger, wait_until_ledger_says};
@@ -67,7 +67,7 @@ fn a_denial_of_status_is_told_by_init_and_status() {
             }}
         }}"
     );
-    let _newer_etcd = Nginx::start_with(&shell, port, &server);
+    let _newer_etcd = Proxy::nginx_with(&shell, port, &server);
     let init = |folder: &str, anchor: String| {
         let ports = own_ports();
         shell.run(&format!(
