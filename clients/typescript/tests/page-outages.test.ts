@@ -47,6 +47,21 @@ test("a trust file can demand 2 regulators and 3 market makers", async (t) => {
   assert.deepEqual((await visit.balances()).at(-1), ["ETH", "4"]);
 });
 
+test("while auditors are away, the newest cosigned batch is shown as out of date", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  const away = ["auditor-1", "auditor-3"];
+  await Promise.all(away.map((name) => cluster.stop(name)));
+  cluster.submit([["kim", "ETH", "5"]]);
+  const cosigned = cluster.submit([["kim", "ETH", "6"]]) - 2;
+  assert.match(await visit.open(link), /but may be out of date/);
+  assert.match(await visit.text("#summary"), /2 later batches are still waiting/);
+  assert.deepEqual((await visit.balances()).at(-1), ["ETH", "4"]);
+  assert.equal(cluster.verify(await visit.save("Save receipt", scratch("behind.json"))).batch, cosigned);
+  for (const name of away) cluster.start(name);
+  await cluster.settle(5);
+  assert.equal(await visit.press("Check again"), "Your balances are in the books");
+});
+
 test("with the ledger down the answer is stale, and with the server down there is none", async (t) => {
   const visit = await Visit.begin(t, browser);
   await cluster.stop("ledger-1");

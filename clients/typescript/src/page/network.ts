@@ -4,8 +4,12 @@ import type { Link } from "./link.js";
 import { MOST_JSON_BYTES } from "./receipts.js";
 
 const TIMEOUT_MS = 20_000;
-/** While there is another server to turn to. */
-const SHORT_TIMEOUT_MS = 4_000;
+/** While a call goes on, its server is asked this often whether it is alive, and has so long to say so. */
+const PROBE_EVERY_MS = 3_000;
+const PROBE_TIMEOUT_MS = 7_000;
+/** The same, while there is something else to turn to. */
+const QUICK_PROBE_AFTER_MS = 300;
+const QUICK_PROBE_TIMEOUT_MS = 400;
 const LONGEST_PROOF_MS = 600_000;
 const RETRY_PAUSE_MS = 250;
 const MOST_TRIES = 3;
@@ -73,21 +77,46 @@ export async function ask(
   throw new Refused(response.status, cause, `${url.host} answered ${response.status}: ${text}`);
 }
 
+function probe(server: URL, timeoutMs: number): Promise<string> {
+  return ask(new URL("healthz", server), {}, undefined, AbortSignal.timeout(timeoutMs));
+}
+
 /** An older batch may be slow to prove from disk, so this waits for as long as the server shows that it is alive. */
-export async function askPatiently(link: Link, path: string, refusals: Refusals, body?: string): Promise<string> {
-  const { server } = link;
+export async function askPatiently(
+  { server }: Pick<Link, "server">,
+  path: string,
+  refusals: Refusals,
+  body?: string,
+): Promise<string> {
   const silence = new AbortController();
   const deadline = performance.now() + LONGEST_PROOF_MS;
   const watch = setInterval(() => {
     if (performance.now() > deadline) silence.abort(new Error("the proof took too long"));
-    ask(new URL("healthz", server), {}, undefined, AbortSignal.timeout(timeoutFor(link))).catch((error: unknown) => {
+    probe(server, PROBE_TIMEOUT_MS).catch((error: unknown) => {
       silence.abort(error);
     });
-  }, timeoutFor(link));
+  }, PROBE_EVERY_MS);
   try {
     return await ask(new URL(path, server), refusals, body, silence.signal);
   } finally {
     clearInterval(watch);
+  }
+}
+
+/** Ends as `call` does, or fails as soon as its server is silent. The call goes on, since the user's link may be slow. */
+export async function unlessSilent<T>(server: URL, call: Promise<T>): Promise<T> {
+  const watch = { hasEnded: false };
+  const silence = async (): Promise<T> => {
+    for (let pauseMs = QUICK_PROBE_AFTER_MS; ; pauseMs = Math.min(2 * pauseMs, PROBE_EVERY_MS)) {
+      await new Promise((resolve) => setTimeout(resolve, pauseMs));
+      if (watch.hasEnded) return call;
+      await probe(server, QUICK_PROBE_TIMEOUT_MS);
+    }
+  };
+  try {
+    return await Promise.race([call, silence()]);
+  } finally {
+    watch.hasEnded = true;
   }
 }
 
@@ -104,17 +133,30 @@ export async function retried(call: () => Promise<string>): Promise<string> {
   }
 }
 
-export function timeoutFor(link: Link | null): number {
-  return link && link.others.length > 0 ? SHORT_TIMEOUT_MS : TIMEOUT_MS;
+function isOfOneServer(error: unknown): boolean {
+  return error instanceof Failure && OF_ONE_SERVER.includes(error.kind);
 }
 
-/** Tries the link's servers in turn. `attempt` gets a link that starts with the one to ask. */
+/**
+ * Tries the link's servers in turn, the next as soon as one has failed or is silent. `attempt` gets a link that starts
+ * with the one to ask.
+ */
 export async function fromAnyServer<T>(link: Link, attempt: (link: Link) => Promise<T>): Promise<T> {
+  const [server, ...others] = link.others;
+  const first = attempt(link);
+  if (!server) return first;
   try {
-    return await attempt(link);
+    return await unlessSilent(link.server, first);
   } catch (error) {
-    const [server, ...others] = link.others;
-    if (!server || !(error instanceof Failure) || !OF_ONE_SERVER.includes(error.kind)) throw error;
-    return fromAnyServer({ ...link, server, others }, attempt);
+    if (!isOfOneServer(error)) throw error;
   }
+  const rest = fromAnyServer({ ...link, server, others }, attempt);
+  // Whichever has more to say than that it failed, and failing that, the last one's failure.
+  const orElse = (one: Promise<T>, other: () => Promise<T>) =>
+    one.catch((error: unknown) => {
+      if (!isOfOneServer(error)) throw error;
+      return other();
+    });
+  const firstOrRest = orElse(first, () => rest);
+  return Promise.race([firstOrRest, orElse(rest, () => firstOrRest)]);
 }

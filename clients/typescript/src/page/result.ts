@@ -29,6 +29,8 @@ export interface Result {
   trustFile: TrustFile;
   /** What was checked: the newest batch, one that the link names, or a saved receipt. */
   subject: "newest" | "named" | "file";
+  /** How many later batches the server has, which auditors have not cosigned. */
+  behind?: bigint;
   /** If the batch was asked for by a time. */
   settled?: Settled;
   /** If it was asked for at all. */
@@ -58,7 +60,8 @@ function balanceTable({ entries }: Proven): Child[] {
 }
 
 /** A server can lie about `stale`, but not about the signed time, so that is held against this device's clock. */
-function freshness({ proven, subject, hasAged, settled, statement }: Result): { text: string; isDoubtful: boolean } {
+function freshness(result: Result): { text: string; isDoubtful: boolean } {
+  const { proven, subject, hasAged, settled, statement, behind } = result;
   const ageMs = Date.now() - Number(proven.header.timeMs);
   const doubt = (text: string) => ({ text, isDoubtful: true });
   const calm = (text: string) => ({ text, isDoubtful: false });
@@ -81,6 +84,10 @@ function freshness({ proven, subject, hasAged, settled, statement }: Result): { 
     );
   if (subject === "named")
     return calm(`The link asked for this batch, which was ${age} when checked. There may be newer ones.`);
+  if (behind)
+    return doubt(
+      `This is the newest batch that the auditors have cosigned, and it is ${age}. ${count(Number(behind), "later batch is", "later batches are")} still waiting for them, so recent trades may be missing. Check again in a minute, and if it lasts, ask the auditors why.`,
+    );
   if (proven.stale)
     return doubt(
       `This answer is stale: the server could not confirm that its batch, ${age}, is the newest. Recent trades may be missing, so check again in a minute.`,

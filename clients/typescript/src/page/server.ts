@@ -10,13 +10,15 @@ import { runInBrowser } from "../verifier/webcrypto.js";
 import { underFileOf } from "./earlier-trust.js";
 import { Failure } from "./failure.js";
 import type { Link } from "./link.js";
-import { ask, askPatiently, isRefusedWith, pause, retried, timeoutFor, type Refusals } from "./network.js";
+import { ask, askPatiently, isRefusedWith, pause, retried, unlessSilent, type Refusals } from "./network.js";
 import { entryFields, type Receipt } from "./receipts.js";
 import type { TrustFile } from "./trust-file.js";
 
 export const COSIGNATURE_WAIT_MS = 5_000;
 /** How long one call may wait for cosignatures. Behind a load balancer, the next may reach a server that has them. */
 const TURN_MS = 1_000;
+/** For the newest root, after which the server gives the newest that is cosigned. Auditors usually take half of this. */
+const NEWEST_WAIT_MS = 800;
 
 const OF_A_BATCH: Refusals = { 404: "batch to come", 410: "batch gone", 413: "many assets" };
 
@@ -28,12 +30,15 @@ export interface Fetched {
   proven: Proven;
   /** The one that passed it. */
   trustFile: TrustFile;
+  /** How many later batches the server says that it has, which auditors have not cosigned. */
+  behind: bigint;
 }
 
 /** `link` is the one that waits for it, if there is an earlier file to fall back on. */
 export function fetchTrustFile(server: URL, keys: "published" | "retired too", link: Link | null): Promise<string> {
-  const url = new URL(keys === "published" ? "v1/trust" : "v1/trust?retired=true", server);
-  return retried(() => ask(url, {}, undefined, AbortSignal.timeout(timeoutFor(link))));
+  const path = keys === "published" ? "v1/trust" : "v1/trust?retired=true";
+  const text = retried(() => askPatiently({ server }, path, {}));
+  return link && link.others.length > 0 ? unlessSilent(server, text) : text;
 }
 
 async function askForCheck(link: Link, tags: string[], wait: string): Promise<string> {
@@ -60,15 +65,25 @@ function attestedOf({ header, handovers, cosignatures }: Answer): Answer {
 }
 
 /** The server knows nothing of the user's trust file, so its wait for cosigners is only a first guess. */
+function leastCosigners(trust: Trust): number {
+  return Math.min(trust.auditors.length, Math.max(0, ...trust.require.map(({ atLeast }) => Number(atLeast))));
+}
+
 export function waitFor(trust: Trust): string {
-  const wanted = Math.min(trust.auditors.length, Math.max(0, ...trust.require.map(({ atLeast }) => Number(atLeast))));
-  return `cosigners=${wanted}&wait_ms=${TURN_MS}`;
+  return `cosigners=${leastCosigners(trust)}&wait_ms=${TURN_MS}`;
+}
+
+/** With no count, a server goes by the trust file that it serves. */
+function waitForNewest({ trust, origin }: TrustFile): string {
+  const count = origin === "served" ? "" : `&cosigners=${leastCosigners(trust)}`;
+  return `cosigned=true${count}&wait_ms=${NEWEST_WAIT_MS}`;
 }
 
 /** Also gives the trust file that passes its header. */
 async function fetchCosignedCheck(link: Link, tags: string[], file: TrustFile): Promise<[Answer, TrustFile]> {
   const wait = waitFor(file.trust);
-  let check = await fetchCheck(link, tags, wait);
+  const firstWait = link.batch === null ? waitForNewest(file) : wait;
+  let check = await fetchCheck(link, tags, firstWait);
   const deadline = performance.now() + COSIGNATURE_WAIT_MS;
   // Asking afresh each time would chase a root that is always newer than slow auditors.
   let keepsProof = true;
@@ -82,7 +97,7 @@ async function fetchCosignedCheck(link: Link, tags: string[], file: TrustFile): 
     }
     await pause();
     if (!keepsProof) {
-      check = await fetchCheck(link, tags, wait);
+      check = await fetchCheck(link, tags, firstWait);
       continue;
     }
     try {
@@ -128,6 +143,7 @@ export async function fetchProven(link: Link, file: TrustFile): Promise<Fetched>
     balance: balances[index] === "0" ? null : balances[index],
     nonce,
   }));
+  const behind = asU64(answer.behind ?? 0n, "behind");
   const hasAbsence = entries.some(({ balance }) => balance === null);
   const receipt = {
     version: 1,
@@ -135,11 +151,11 @@ export async function fetchProven(link: Link, file: TrustFile): Promise<Fetched>
     ...entryFields(entries),
     batch,
     root: answer.root,
-    stale: answer.stale,
+    stale: behind > 0n || answer.stale,
     reveals_proof_key: hasAbsence,
     ...(hasAbsence && { proof_key: toHex(credential.proofKey), certificate: toHex(credential.certificateBytes) }),
     proof: answer.proof,
     ...attestedOf(answer),
   };
-  return { receipt, proven: await runInBrowser(verifyReceipt(trustFile.trust, receipt)), trustFile };
+  return { receipt, proven: await runInBrowser(verifyReceipt(trustFile.trust, receipt)), trustFile, behind };
 }
