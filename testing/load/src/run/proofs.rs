@@ -1,6 +1,8 @@
 //! Users asking for proofs at a steady rate, whether or not the earlier ones have been answered.
 //! Or, flat out, each as soon as its last was.
 
+mod silence;
+
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
@@ -21,6 +23,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
+use self::silence::Silence;
 use super::connection::Connection;
 use super::distance::Distance;
 use super::shared::{PROOF_PATIENCE, Shared, oldest_provable};
@@ -123,6 +126,7 @@ struct Pool {
     /// A permit for each that is idle.
     connections: Semaphore,
     avoided_until: Cell<Instant>,
+    silence: Silence,
     /// The newest batch that the server has answered from.
     newest: Cell<BatchNumber>,
 }
@@ -165,6 +169,7 @@ impl Users {
             ),
             connections: Semaphore::new(connections),
             avoided_until: Cell::new(Instant::now()),
+            silence: Silence::default(),
             newest: Cell::new(shared.schedule.before),
         };
         Self { pools: servers.iter().map(pool).collect(), shared, tally }
@@ -175,6 +180,15 @@ impl Users {
         sleep_until((schedule.start - schedule.lead).into()).await;
         if load.keeps_connections() {
             self.connect().await;
+        }
+        // With one server there is nowhere to turn, and flat out a busy one would pass for silent.
+        let mut watchers = JoinSet::new();
+        for place in (0..self.pools.len()).filter(|_| self.pools.len() > 1 && !load.flat_out) {
+            let users = self.clone();
+            watchers.spawn_local(async move {
+                let Pool { silence, server, .. } = &users.pools[place];
+                silence.watch(server).await
+            });
         }
         match load.flat_out {
             true => self.ask_flat_out().await,
@@ -302,8 +316,10 @@ impl Users {
         loop {
             let pool = &self.pools[(question.first_pool + tries) % self.pools.len()];
             tries += 1;
-            let is_avoided =
-                || tries < self.pools.len() && pool.avoided_until.get() > Instant::now();
+            let is_avoided = || match pool.silence.is_silent() {
+                true => self.pools.iter().any(|other| !other.silence.is_silent()),
+                false => tries < self.pools.len() && pool.avoided_until.get() > Instant::now(),
+            };
             // A silent server holds all its connections, so this comes before the wait for one too.
             if is_avoided() {
                 continue;
@@ -317,7 +333,8 @@ impl Users {
             let mut connection =
                 pool.idle.borrow_mut().pop_front().expect("the permit stands for one");
             connection.distance = question.distance;
-            let tried = self.try_once(pool, &mut connection, question).await;
+            let tried = pool.silence.unless_fallen(self.try_once(pool, &mut connection, question));
+            let tried = tried.await;
             let answer_bytes = connection.take_answer_bytes();
             let cost = Cost { answer_bytes, round_trips: connection.take_round_trips() };
             if !load.keeps_connections() {
@@ -325,8 +342,12 @@ impl Users {
             }
             pool.idle.borrow_mut().push_back(connection);
             match tried {
-                Ok(ending) => return (ending, cost),
-                Err(failure) => self.count(pool, &failure),
+                Some(Ok(ending)) => return (ending, cost),
+                Some(Err(failure)) => self.count(pool, &failure),
+                None => {
+                    self.count(pool, &FetchError::Failed(CallError::TimedOut).into());
+                    continue;
+                }
             }
             if load.has_far_users() {
                 return (Ending::Unanswered, Cost::default());

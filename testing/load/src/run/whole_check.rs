@@ -1,6 +1,6 @@
 //! The calls of one user's whole check, as the client library or the page makes them.
 
-use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_client::prove::{CosignedAnswer, FetchError, ProofServer};
 use rootbook_protocol::{
     Attested, AttestedAnswer, BatchNumber, Encoded, ProofAnswer, ProofRequest, Trust,
 };
@@ -11,6 +11,8 @@ use super::connection::Connection;
 use crate::oracle::{Asked, Checked, Failure, Oracle};
 
 const COSIGNING_WAIT_MS: u64 = 1_000;
+/// As the page does, a check of the newest root then makes do with the newest that is cosigned.
+const NEWEST_WAIT_MS: u64 = 800;
 
 pub struct WholeCheck<'a> {
     pub load: &'a Load,
@@ -23,16 +25,18 @@ impl WholeCheck<'_> {
     pub async fn make(mut self, asked: &Asked<'_>) -> Result<Checked, Failure> {
         let trust = &self.oracle.trust;
         let mut request = asked.request();
+        let decoded = ProofRequest::decode(&request).expect("the checker writes sound requests");
         if self.load.page {
             self.open_page().await?;
-            let decoded =
-                ProofRequest::decode(&request).expect("the checker writes sound requests");
             request = serde_json::to_vec(&decoded).expect("a request has string keys");
         }
         let mut wanted = trust.require.iter().map(|it| it.at_least).max().unwrap_or(0);
         let AttestedAnswer { answer, mut attested } = if self.load.two_calls {
             let answer: ProofAnswer = self.call("/v1/proofs?catch_up=true", &request).await?;
             AttestedAnswer { attested: self.root(answer.batch, wanted).await?, answer }
+        } else if decoded.batch.is_none() {
+            let path = format!("/v1/checks?catch_up=true&cosigned=true&wait_ms={NEWEST_WAIT_MS}");
+            self.call::<CosignedAnswer>(&path, &request).await?.checked
         } else {
             let query = format!("catch_up=true&cosigners={wanted}&wait_ms={COSIGNING_WAIT_MS}");
             self.call(&format!("/v1/checks?{query}"), &request).await?
