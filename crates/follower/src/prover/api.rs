@@ -73,7 +73,7 @@ async fn readiness(prover: &Prover) -> Result<(), Refusal> {
         return Err(Refusal::stopping());
     }
     prover.readiness()?;
-    prover.reach.require_every_range(prover).await
+    prover.require_every_range().await
 }
 
 /// A proof with its attested header. One call, since two may reach different servers.

@@ -51,7 +51,6 @@ pub struct Prover {
     pub handovers: Handovers,
     pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
-    pub reach: Reach,
     pub past: Arc<Past>,
     pub lister: Lister,
     pub totals: LiveTotals,
@@ -68,6 +67,7 @@ pub struct Prover {
     pub is_stopping: AtomicBool,
     pub transport: Transport,
     slices: Option<SliceRange>,
+    reach: Reach,
     largest_batch: u64,
     long_proofs: Turns,
     /// Proofs that wait for the disk have limits of their own, and so crowd out no others.
@@ -204,6 +204,12 @@ impl Prover {
         }
     }
 
+    pub async fn require_every_range(&self) -> Result<(), Refusal> {
+        let all = self.newest()?.published().header().slicing.all();
+        let lacked = all.slices().filter(|&slice| !self.holds_slice(slice)).collect();
+        self.reach.require(&self.holders, lacked).await
+    }
+
     /// A `patient` caller waits for a round even while the last ones failed.
     pub async fn freshness(&self, patient: bool) -> Freshness {
         // After a fork, the ledger's batch numbers say nothing about our batches.
@@ -286,7 +292,7 @@ impl Prover {
         self.slices.is_none() || self.holds_slice(pinned.slice_to_prove(&tag.path()))
     }
 
-    pub fn holds_slice(&self, slice: usize) -> bool {
+    fn holds_slice(&self, slice: usize) -> bool {
         self.slices.is_none_or(|range| range.contains(slice))
     }
 

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rootbook_archive::{Cell, HistoryError, Kept, PastBatch, Prefix, Run};
+use rootbook_archive::{Cell, HistoryError, Kept, PastBatch, Run};
 use rootbook_protocol::{Header, Path, ProofAnswer, Tag};
 use rootbook_rpc::{Refusal, StatusCode};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::rebuilds::{CellKey, Line, Wanted};
+use super::rebuilds::{Job, Line, Served, Wanted};
 use super::{Past, late, run_of};
 use crate::prover::proving::{Walk, checked};
 
@@ -86,7 +86,7 @@ impl Past {
             };
             let round = Vec::from_iter(std::iter::from_fn(|| cells.next_if(&mut fits)));
             let count = round.len();
-            let _in_line = line.join(self, batch, round, &sender)?;
+            let _in_line = line.join(batch, round, &sender, |job| self.clone().rebuild(job))?;
             for _ in 0..count {
                 let walked = timeout(self.patience(), answers.recv()).await;
                 walks.extend(walked.ok().flatten().ok_or_else(late)??);
@@ -109,15 +109,15 @@ impl Past {
         Ok(batch)
     }
 
+    async fn rebuild(self: Arc<Self>, job: Job) -> Result<Served, Refusal> {
+        self.take_turn(|past| async move { past.cell(&job).await.map(|cell| job.serve(&cell)) })
+            .await
+    }
+
     /// A large one takes much memory, so those are rebuilt one at a time.
-    pub(super) async fn cell(
-        &self,
-        batch: &PastBatch,
-        prefix: Prefix,
-        key: CellKey,
-        is_large: bool,
-    ) -> Result<Arc<Cell>, Refusal> {
-        let _alone = match is_large {
+    async fn cell(&self, job: &Job) -> Result<Arc<Cell>, Refusal> {
+        let &Job { ref batch, prefix, key, cost, .. } = job;
+        let _alone = match cost > 1 {
             true => Some(self.large_cells.acquire().await),
             false => None,
         };

@@ -15,7 +15,6 @@ use rootbook_rpc::Refusal;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Past;
 use crate::prover::gate::{Gate, OwnedPass};
 use crate::prover::proving::Walk;
 
@@ -63,6 +62,26 @@ struct Asker {
     answers: mpsc::UnboundedSender<Walked>,
 }
 
+/// A cell whose turn has come.
+pub struct Job {
+    pub batch: PastBatch,
+    pub prefix: Prefix,
+    pub key: CellKey,
+    pub cost: usize,
+    rebuild: Weak<Rebuild>,
+}
+
+/// Each request's walks, still to be sent.
+pub struct Served(Vec<(mpsc::UnboundedSender<Walked>, Walked)>);
+
+impl Job {
+    /// Walks the rebuilt `cell` for all who have joined by now.
+    pub fn serve(self, cell: &Cell) -> Served {
+        let askers = take_askers(&self.rebuild).into_iter().filter(|it| !it.answers.is_closed());
+        Served(askers.map(|it| (it.answers, Ok(walks(&self.batch, cell, it.paths)))).collect())
+    }
+}
+
 /// A place in line, which ends with the work.
 struct Place {
     line: Arc<Line>,
@@ -96,13 +115,14 @@ impl Line {
         self.limit.div_ceil(2)
     }
 
-    /// Puts all of `cells` in line, or none. `answers` gets one message for each.
-    pub fn join(
+    /// Puts all of `cells` in line, or none. `answers` gets one message for each. `work` is for those
+    /// that were not in line yet.
+    pub fn join<F: Future<Output = Result<Served, Refusal>> + Send + 'static>(
         self: &Arc<Self>,
-        past: &Arc<Past>,
         batch: &PastBatch,
         cells: Vec<Wanted>,
         answers: &mpsc::UnboundedSender<Walked>,
+        work: impl Fn(Job) -> F,
     ) -> Result<Vec<Arc<Rebuild>>, Refusal> {
         let mut joined = Vec::new();
         let mut added = Vec::new();
@@ -130,7 +150,9 @@ impl Line {
         drop(rebuilds);
         for (own, key, prefix, cost, _room) in added {
             let place = Place { line: self.clone(), key, rebuild: Arc::downgrade(&own), _room };
-            let task = tokio::spawn(rebuild(past.clone(), batch.clone(), prefix, cost, place));
+            let rebuild = place.rebuild.clone();
+            let job = Job { batch: batch.clone(), prefix, key, cost, rebuild };
+            let task = tokio::spawn(in_turn(place, work(job)));
             own.task.get_or_init(|| AbortOnDropHandle::new(task));
             joined.push(own);
         }
@@ -138,17 +160,11 @@ impl Line {
     }
 }
 
-async fn rebuild(past: Arc<Past>, batch: PastBatch, prefix: Prefix, cost: usize, place: Place) {
+async fn in_turn(place: Place, work: impl Future<Output = Result<Served, Refusal>>) {
     let share = place.line.turns.acquire().await;
-    let (key, rebuild) = (place.key, place.rebuild.clone());
-    let served = past.take_turn(|past| async move {
-        let cell = past.cell(&batch, prefix, key, cost > 1).await?;
-        let askers = take_askers(&rebuild).into_iter().filter(|it| !it.answers.is_closed());
-        Ok(Vec::from_iter(askers.map(|it| (it.answers, Ok(walks(&batch, &cell, it.paths))))))
-    });
-    let answers = served.await.unwrap_or_else(|refusal| {
+    let Served(answers) = work.await.unwrap_or_else(|refusal| {
         let askers = take_askers(&place.rebuild).into_iter();
-        askers.map(|asker| (asker.answers, Err(refusal.clone()))).collect()
+        Served(askers.map(|asker| (asker.answers, Err(refusal.clone()))).collect())
     });
     // First, so that a request finds the room free for its next cells.
     drop(share);

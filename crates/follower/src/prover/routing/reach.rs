@@ -9,8 +9,8 @@ use rootbook_rpc::Refusal;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use super::holders::Holders;
 use super::share::Question;
-use crate::prover::server::Prover;
 
 /// Under the second that balancers and Kubernetes give a health check.
 const PATIENCE: Duration = Duration::from_millis(800);
@@ -22,21 +22,19 @@ const LIFETIME: Duration = Duration::from_millis(250);
 pub struct Reach(Mutex<Option<(Instant, Result<(), Refusal>)>>);
 
 impl Reach {
-    pub async fn require_every_range(&self, prover: &Prover) -> Result<(), Refusal> {
+    pub async fn require(&self, holders: &Holders, slices: Vec<usize>) -> Result<(), Refusal> {
         let mut last = self.0.lock().await;
         if let Some((_, found)) = last.as_ref().filter(|(at, _)| at.elapsed() < LIFETIME) {
             return found.clone();
         }
-        let found = ask_holders(prover).await;
+        let found = ask_holders(holders, slices).await;
         last.insert((Instant::now(), found)).1.clone()
     }
 }
 
 /// Over the links that users' requests take. A holder that serves says at once that it lacks the batch.
-async fn ask_holders(prover: &Prover) -> Result<(), Refusal> {
-    let all = prover.newest()?.published().header().slicing.all();
-    let mut unreached = Vec::from_iter(all.slices().filter(|&slice| !prover.holds_slice(slice)));
-    let holders = prover.holders.now();
+async fn ask_holders(holders: &Holders, mut unreached: Vec<usize>) -> Result<(), Refusal> {
+    let holders = holders.now();
     let tags = vec![Tag([0; 32])];
     let question = &Question { batch: BatchNumber::MAX, at_least: BatchNumber::GENESIS, tags };
     let mut asked = FuturesUnordered::new();
