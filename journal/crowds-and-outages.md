@@ -1,0 +1,94 @@
+# Answering users through crowds, outages and questions about the past
+
+## The problem
+
+Proofs failed while servers were up and cores were idle. At full size, cutting off one of two servers failed 92,360 proofs, and a calm run failed 214. Scripts on one machine then showed each cause alone.
+Nothing bounded what one kind of work could cost another, and several limits counted things that cost nothing.
+
+## What each change gained
+
+Each row is its own script, with every answer checked. Times are p50 / p99.
+
+| Case | Before | After |
+|---|---|---|
+| 150 past portfolios in 15 s, whose users leave after 10 s | None served, and 29 CPU seconds spent after all had gone | All served, in 1.7 / 2.6 s, and no cell rebuilt afterwards |
+| A past check of one asset, 15 s later | 5.2 s, from 43 ms | 84 ms, from 91 |
+
+Those ran once each, on a busy machine, with only the line of cells and the hang-up built. The server had two cores and 4.8 million entries. The later build was a debug one, which may be why its lone check is slower.
+
+## Portfolios of the past
+
+150 users in 15 s each asked for 200 assets at one past batch of 64 cells. Each request went to the back of the queue after each cell, so all advanced together, evicted each other's cells and finished last.
+
+| Option | Why, or why not |
+|---|---|
+| A larger cache | With 1 GiB all were served. But a batch at full size has 4,096 cells of 10 MB. |
+| Serve requests one after another | Goodput holds, at one portfolio for each sweep of 3 CPU seconds. |
+| Cache each cell's twig hashes, and read one twig for each tag | A hundredth of the hashing, but no fewer requests to the store, which the anchor may share. Not built. |
+| **One line of cells, which requests join** | A crowd at one batch makes one sweep, whatever its size. Only the cells that a request adds count against the limit. |
+
+Proofs of up to 16 cells have their own line, and portfolios never get every turn. A request for the past gives up its place among those for the latest roots.
+
+A walk through a rebuilt cell hashed a twig of 512 to 1,023 leaves again, and every cell above it: 4,096 at full size. Twigs now have 64 to 127 leaves, and the levels above are kept.
+
+My first version sent a cell's answers before it gave back the cell's room. A request's next cell could then be refused for want of the room that its last one held. A test with a limit of one found that.
+
+### Requests to the store
+
+Each cell read the index and its own share of every block, and its slice of every batch that no block has yet. A proof that needs over half of a batch's cells now reads those in pages of 256 KiB, and remembers them.
+
+**This does not help at full size.** There a portfolio needs 200 of 4,096 cells, which lie 640 KB apart even in a small block, so pages would be read for nothing. It still makes about two requests for each cell and layer, and takes about 9 CPU seconds. Both are by arithmetic.
+A second for any past portfolio needs smaller cells in the store, which is a change of its layout.
+
+## Knowing that a caller has left
+
+A closed socket and a half-closed one both read as the end of the stream, and health checks half-close. So the port used to finish every request.
+
+| Option | Why, or why not |
+|---|---|
+| Treat the end as leaving, at once or after a grace | A caller who half-closes loses any answer that takes longer. |
+| Send `102 Processing` | HTTP/1.0 callers must not get one, and nginx speaks 1.0 by default. |
+| **Send the answer's first bytes ahead** | Every answer begins `HTTP/1.`. A closed socket answers one byte with a reset, and the next write fails. A caller who is there gets the same bytes as before. |
+
+It takes 150 ms on a short path. A caller who half-closes, and leaves over 5 s later, is not noticed.
+
+## Waiting for auditors and the ledger
+
+Waiters are the rate times the auditors' lag, so 4,096 places overflowed at 20,000 a second and 205 ms. A waiter costs only its connection, so the limits are now 24,576 of 32,768 connections. That is for the calm. No limit would hold a crowd through a pause of 20 s.
+
+So `cosigned=true` goes back to the newest cosigned root. It skips its wait once the first batch that the auditors owe is older than the wait, by the headers' own times.
+
+- **Such an answer is always `stale`,** even one batch back. Otherwise a fresh answer could be older than one that the same server gave before, which is promised never to happen.
+- **The page asks that way at once,** with a wait of 800 ms, since it is the crowd. `prove` and the library keep their 5 s, and then fall back.
+- **Past 100 roots there is no fallback.** A crowd at a root that needs rebuilding would only be refused.
+- Cosignatures are not trimmed, and no parameter asks for that yet.
+
+With the ledger silent, `catch_up=true` waited out a failing round each time. It now waits 20 ms. My first idea was to skip the wait whenever the server is out of touch. But that also covers a server that is only behind, which is worth waiting for. And with no wait at all, the first request after an outage would be stale for no reason.
+
+## The disk
+
+A proof of a slice whose records are not in memory goes to one of 64 threads, which start when first needed. Reading inline when `RWF_NOWAIT` finds the page cached would spare some that hop. It is not built, since the engine's layout is about to change.
+A page that the kernel has dropped from a segment that fits in memory still faults on the event loop.
+
+Sixteen roots stay in memory past the latest 100. That is 8 s, and up to 16% more of the window's memory. A restart brings back only 100, so that an upgraded server on an idle ledger is still ready.
+
+## Silent servers
+
+A client that has had no answer for 300 ms asks `/healthz`, and after 300 ms more asks the next server too. A plain hedge would have doubled every rebuild, and many checks, since auditors often take 300 ms.
+The first call goes on, because the slow link may be the user's own.
+
+I had thought that a round could wait for the silent server whenever the other gave no receipt. But the other often lacks only cosignatures, and the test hung on exactly that.
+
+The Python library and the TypeScript verifier fetch no proofs, so they have nothing to change.
+
+| Balancer | How it leaves a silent server | Cost |
+|---|---|---|
+| HAProxy | It reads the body, gives a request for the newest root 2 s, and tries the other. Three failed checks take the server out. | Other requests to it are cut, and the library asks again. |
+| nginx | It has no health checks, and cannot choose by the body. Every request gets 2 s at each server, and then 600 s. | An answer that takes over 2 s is begun three times, and comes 4 s late. |
+
+## Next, in order
+
+1. Run the outages at full size, with a power cut of both servers and a lost site. None of this has been run there.
+2. Served pins, once the engine's layout is settled. They would also let the fallback reach past 100 roots.
+3. Smaller cells in the store, for a past portfolio in a second at full size.
+4. Statements for every account in one pass, and the Python and TypeScript auditors' speed.
