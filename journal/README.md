@@ -8,12 +8,14 @@ These notes record each design decision: the problem, what was tried, and what f
 
 - [The commitment and its encodings](commitment-and-encoding.md)
 - [Statements of totals](totals.md)
+- [Live totals](live-totals.md)
 - [Letting a stranger write an auditor](conformance.md)
 - [The time in a header](header-time.md)
 - [A stolen retired key](stolen-keys.md)
 - [Trust files that pass one history](trust-files.md)
 - [One way to choose a trust file](choosing-trust.md)
 - [Naming the disputed entry](explain.md)
+- [Passing evidence on](passing-evidence-on.md)
 
 ## The ledger
 
@@ -28,6 +30,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One rule for a cold start](cold-start.md)
 - [The anchor](anchor.md)
 - [The anchor in etcd](anchor-in-etcd.md)
+- [Writing the anchor while the seal commits](anchor-beside-the-seal.md)
 - [Telling an anchor from its copy](copied-anchors.md)
 - [Changing the members](members.md)
 - [Sites, and where the lead goes](sites.md)
@@ -43,6 +46,7 @@ These notes record each design decision: the problem, what was tried, and what f
 
 - [Node storage](node-storage.md)
 - [The in-place engine](in-place-engine.md)
+- [Auditors keep leaves](leaves.md)
 - [Hashing at the processor's limit](hashing.md)
 - [Rehashing](rehashing.md)
 - [Restarting from a cache](restart-cache.md)
@@ -60,10 +64,12 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Distant auditors: one flight for each batch](distant-auditors.md)
 - [Cosignatures that a hub lacks](owed-cosignatures.md)
 - [Knowing that an answer is fresh](freshness.md)
+- [One look at the anchor for a round of freshness](one-look-for-a-round.md)
 - [Key ranges, joint proofs, and every interface](key-ranges.md)
 - [Proofs a second](proof-speed.md)
 - [A feed server's deltas are a cache](delta-cache.md)
 - [The user's page](user-page.md)
+- [Users ask about a time](users-ask-about-a-time.md)
 
 ## History
 
@@ -71,7 +77,6 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Putting each batch in the store](uploading.md)
 - [Genesis in the store, and what submitters keep](genesis-and-submitters.md)
 - [Cosignatures in the store](cosignatures-in-the-store.md)
-- [A feed server's deltas are a cache](delta-cache.md)
 - [The one rule that deletes](retention-policy.md)
 - [Reading the past](reading-the-past.md)
 - [Pacing reads of the store](pacing.md)
@@ -91,12 +96,14 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The spool](spool.md)
 - [Correcting the times that a slow clock gave](correcting-close-times.md)
 - [Faulty and unfinished input](inputs.md)
+- [Spare columns that change what a row means](spare-columns.md)
 - [Reading files, and the bulk load](bulk-load.md)
 - [A file over HTTP, in one call](files-over-http.md)
 - [Fewer bytes for a row](row-bytes.md)
 - [Overlapping the upload with the rest](upload-overlap.md)
 - [Reconciling](reconcile.md)
 - [Seeing PostgreSQL's migrations](postgres-migrations.md)
+- [What the PostgreSQL trigger costs a trade](postgres-rate.md)
 - [The exchange's client in Python](python-client.md)
 
 ## Operating
@@ -108,11 +115,13 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A key for each job, and one name for each auditor](separate-keys.md)
 - [A node's keys apart from its data](keys-and-data.md)
 - [Monitoring](monitoring.md)
+- [Tracing every batch](tracing.md)
 - [The units under systemd](systemd.md)
 - [Contradictions in the manual](contradictions.md)
 - [Overload and bad input](overload.md)
 - [One call for a check, and a port that makes way](one-call-checks.md)
 - [Serving a crowd](crowds.md)
+- [Answering users through crowds, outages and questions about the past](crowds-and-outages.md)
 - [What a process must not run out of](starved-processes.md)
 - [The defaults](defaults.md)
 - [Assumptions and defaults](assumptions.md)
@@ -145,6 +154,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Seven more runs with faults](runs/seven-more-fault-runs.md)
 - [The final check](runs/final-check.md)
 - [At full size, with the store](runs/full-size.md)
+- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md)
 - [A crash day and a crowd](runs/crash-day.md)
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
 - [What the fixes after 19374bec cost](runs/cost-of-the-correctness-fixes.md)
@@ -153,7 +163,6 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Running the full load on separate machines](full-load.md)
 - [From close to published root](commit-latency.md)
 - [Winning back the streamed root](close-to-root.md)
-- [Writing the anchor while the seal commits](anchor-beside-the-seal.md)
 - [Tails](tails.md)
 - [Throughput on one machine](throughput.md)
 - [Comparing with peers](peers.md)
@@ -164,6 +173,7 @@ These notes record each design decision: the problem, what was tried, and what f
 
 - [One table of routes, and one retry schedule](routes-and-retries.md)
 - [The shape of the code](layout.md)
+- [Splitting `admin`](splitting-admin.md)
 - [A manual of nine pages](manual.md)
 
 ## Old names
@@ -186,4 +196,5 @@ Older notes use names that the code has since dropped. They also cite pages of t
 | reign, throne; heir | leader; transfer target |
 | the crates `lanes`, `host`, `wire`, `consensus` | `hash`, `io`, `rpc`, `raft` |
 | the crates `cluster` and `monitor` | `admin` |
+| most of the crate `admin` | `control`, `migrate`, `recovery` and `node` |
 | the crates `auditor` and `prover` | `follower` |
