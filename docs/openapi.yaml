@@ -48,7 +48,7 @@ paths:
       tags: [ledger]
       summary: Find the leader, and get leave to submit
       description: Only the leader answers 200. It changes nothing, so it is safe to repeat.
-      security: [exchange: []]
+      security: [exchange: [], admin: []]
       parameters:
         - $ref: "#/components/parameters/Seen"
         - name: rootbook-min-term
@@ -310,7 +310,7 @@ paths:
       tags: [ledger]
       summary: Have the next header hand over to another key
       description: It is safe to repeat.
-      security: [exchange: []]
+      security: [admin: []]
       parameters: [$ref: "#/components/parameters/Seen"]
       requestBody:
         required: true
@@ -325,7 +325,7 @@ paths:
         "204":
           description: The next header will name this key.
         "400": {$ref: "#/components/responses/Malformed"}
-        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "403": {$ref: "#/components/responses/NotTheAdmin"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "409":
           description: A ledger node lacks the key's private half, or the key has been retired, or the next batch retires it.
@@ -342,7 +342,7 @@ paths:
       tags: [ledger]
       summary: Raise the most rows in a batch
       description: The limit never falls, so it is safe to repeat. `rootbook max-rows` sizes the nodes first.
-      security: [exchange: []]
+      security: [admin: []]
       parameters: [$ref: "#/components/parameters/Seen"]
       requestBody:
         required: true
@@ -358,7 +358,7 @@ paths:
           description: The limit that is now in force.
           content: *maxRows
         "400": {$ref: "#/components/responses/Malformed"}
-        "403": {$ref: "#/components/responses/NotTheExchange"}
+        "403": {$ref: "#/components/responses/NotTheAdmin"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "429": {$ref: "#/components/responses/QueueFull"}
@@ -714,6 +714,9 @@ components:
     exchange:
       type: mutualTLS
       description: "`exchange/cert.pem` and `exchange/key.pem`."
+    admin:
+      type: mutualTLS
+      description: "`admin/cert.pem` and `admin/key.pem`. In a cluster of an earlier release, the exchange's until `split-keys`."
     monitor:
       type: mutualTLS
       description: "`monitor/cert.pem` and `monitor/key.pem`."
@@ -759,6 +762,9 @@ components:
           schema: {$ref: "#/components/schemas/Answer"}
     Malformed:
       description: The request is faulty as it arrived. From a submit, also a head or table that fails its checksum, or a ticket that was never issued. Bytes can be damaged on the way, so send a submit again, and mend it if this lasts.
+      content: *refusal
+    NotTheAdmin:
+      description: The caller's certificate is not the administrator's.
       content: *refusal
     NotTheExchange:
       description: The caller's certificate is not the exchange's, nor another that the call lists.

@@ -17,10 +17,10 @@ EXCHANGE_CALLS = [
     "getTicket",
     "submit",
     "getOutcome",
-    "changeSigningKey",
-    "raiseMaxRows",
     "reportStop",
 ]
+ADMIN_CALLS = ["changeSigningKey", "raiseMaxRows"]
+CALLERS = dict.fromkeys(EXCHANGE_CALLS, "exchange") | dict.fromkeys(ADMIN_CALLS, "admin")
 
 
 def submit(leader: Server, id: int, rows: list[Row], after: int | None = None, **more: int) -> Any:
@@ -65,8 +65,8 @@ def test_nodes_that_are_alone_say_to_ask_elsewhere(unstarted: Cluster) -> None:
     call(ledger, "getHealth").expect(200)
     call(ledger, "getReadiness").expect(503)
     call(ledger, "getSeal").expect(503)
-    for name in [*EXCHANGE_CALLS, "sendBatch"]:
-        call(ledger, name, b'{"id": 1}').expect(503)
+    for name, caller in (CALLERS | {"sendBatch": "exchange"}).items():
+        call(unstarted.member("ledger-1", caller), name, b'{"id": 1}').expect(503)
     call(ledger, "putFile", b"", id=1, after=0).expect(503)
 
 
@@ -125,14 +125,17 @@ def test_the_status_gives_a_reported_stop_until_it_is_taken_back(leader: Server)
 
 def test_the_ledger_refuses_what_it_cannot_take(cluster: Cluster, leader: Server) -> None:
     leader_name = cluster.leader_name()
-    follower = cluster.member(next(name for name in LEDGERS if name != leader_name))
-    for name in EXCHANGE_CALLS:
-        call(leader, name, b"nonsense").expect(400)
+    follower_name = next(name for name in LEDGERS if name != leader_name)
+    for name, caller in CALLERS.items():
+        call(cluster.member(leader_name, caller), name, b"nonsense").expect(400)
         call(cluster.member(leader_name, caller="relay-1"), name, b"").expect(403)
-        call(leader, name, b"", {"Content-Length": str(1 << 30)}).expect(413)
-        call(follower, name, b'{"id": 1}').expect(503)
+        too_long = {"Content-Length": str(1 << 30)}
+        call(cluster.member(leader_name, caller), name, b"", too_long).expect(413)
+        call(cluster.member(follower_name, caller), name, b'{"id": 1}').expect(503)
+    for name in ADMIN_CALLS:
+        call(leader, name, b"").expect(403)
     call(cluster.member(leader_name, caller="relay-1"), "getLastNote").expect(403)
-    call(follower, "getLastNote").expect(503)
+    call(cluster.member(follower_name), "getLastNote").expect(503)
     leave = call(leader, "getTicket", {"id": 9}).expect(200)
     ticket, term = leave["ticket"], leave["term"]
     call(leader, "submit", request(9, ticket + 1000, term, [])).expect(400)
@@ -144,7 +147,8 @@ def test_stalled_bodies_fill_the_queue_and_then_time_out(cluster: Cluster, leade
     def stall(server: Server, name: str, start: bytes = b"{", **parameters: int) -> Any:
         return call(server, name, start, {"Content-Length": "100"}, **parameters)
 
-    slow = [stall(leader, name) for name in EXCHANGE_CALLS]
+    leader_name = cluster.leader_name()
+    slow = [stall(cluster.member(leader_name, caller), name) for name, caller in CALLERS.items()]
     slow += [stall(cluster.public, name) for name in ("getProof", "getCheck", "getChanges")]
     slow += [stall(leader, "sendBatch", b"O"), stall(leader, "putFile", id=9, after=5)]
     crowd = [stall(leader, "submit") for _ in range(40)]
@@ -156,14 +160,16 @@ def test_stalled_bodies_fill_the_queue_and_then_time_out(cluster: Cluster, leade
     assert {stalled.finish()[0] for stalled in crowd} == {408, 429}
 
 
-def test_only_a_key_that_every_node_holds_can_sign(leader: Server) -> None:
+def test_only_a_key_that_every_node_holds_can_sign(cluster: Cluster) -> None:
+    leader = cluster.member(cluster.leader_name(), "admin")
     [held] = call(leader, "getStatus").expect(200)["signing_keys"]
     call(leader, "changeSigningKey", {"key": held}).expect(204)
     other = Ed25519PrivateKey.generate().public_key().public_bytes_raw().hex()
     call(leader, "changeSigningKey", {"key": other}).expect(409)
 
 
-def test_the_limit_on_rows_neither_falls_nor_passes_a_million(leader: Server) -> None:
+def test_the_limit_on_rows_neither_falls_nor_passes_a_million(cluster: Cluster) -> None:
+    leader = cluster.member(cluster.leader_name(), "admin")
     call(leader, "raiseMaxRows", b'{"max_rows": 1000001}').expect(400)
     assert call(leader, "raiseMaxRows", {"max_rows": 1}).expect(200) == {"max_rows": MAX_ROWS}
 

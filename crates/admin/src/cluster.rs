@@ -6,16 +6,17 @@ use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rootbook_client::folder::{ClusterFolder, Platform};
 pub use rootbook_client::folder::{EXCHANGE, ISSUER, TERMS, Terms};
+use rootbook_client::submit::{Submitter, SubmitterSettings};
 use rootbook_protocol::Trust;
-use rootbook_rpc::{BACKUP, DESK, MONITOR, Roster, Transport};
+use rootbook_rpc::{ADMIN, BACKUP, DESK, MONITOR, Roster, Transport};
 use serde::Deserialize;
 
 use crate::addresses::is_this_machine;
 use crate::files::{self, Readers};
-use crate::folder;
+use crate::folder::{self, Folder};
 use crate::trust_names::EARLIER_TRUST;
 
 pub const AUTHORITY_KEY: &str = "ca-key.pem";
@@ -23,7 +24,7 @@ pub const AUTHORITY_KEY: &str = "ca-key.pem";
 pub const OFFLINE: &str = "offline";
 
 /// The exchange's own folders, whose names no auditor may take.
-pub const RESERVED: [&str; 6] = [MONITOR, BACKUP, DESK, ISSUER, OFFLINE, EARLIER_TRUST];
+pub const RESERVED: [&str; 7] = [ADMIN, MONITOR, BACKUP, DESK, ISSUER, OFFLINE, EARLIER_TRUST];
 
 /// A [`ClusterFolder`], with the commands that inspect the cluster.
 #[derive(Clone, Debug)]
@@ -100,6 +101,49 @@ impl Cluster {
     pub fn runs_from_here(&self, name: &str) -> bool {
         files::is_free(&self.folder(name).data()).is_ok_and(|is_free| !is_free)
             && self.host_of(name).is_ok_and(|host| is_this_machine(&host))
+    }
+
+    /// A way in with the right to change the cluster.
+    pub fn admin_transport(&self) -> Result<Transport> {
+        let exchange = self.folder(EXCHANGE);
+        let roster = exchange.roster()?;
+        if !roster.has_admin() {
+            return self.transport();
+        }
+        let credentials = self.admin_folder_with(folder::KEY)?.credentials()?;
+        // Commands keep the exchange's roster up to date, and that is where its addresses are.
+        self.platform().transport(ADMIN, &credentials, exchange.as_dialled(&roster)?)
+    }
+
+    /// It finds the leader as the exchange's does, for the calls that change the ledger's terms.
+    pub fn admin_submitter(&self) -> Result<Submitter> {
+        self.submitter_on(self.admin_transport()?, SubmitterSettings::default())
+    }
+
+    /// Where the authority's keys are. An earlier release has them in `exchange/`, until `split-keys`.
+    pub fn authority_folder(&self) -> Result<Folder> {
+        let exchange = self.folder(EXCHANGE);
+        if !self.folder(ADMIN).has(AUTHORITY_KEY)? && exchange.has(AUTHORITY_KEY)? {
+            return Ok(exchange);
+        }
+        Ok(self.folder(ADMIN))
+    }
+
+    /// Fails unless this copy of the cluster folder can sign a roster.
+    pub fn require_authority(&self) -> Result<Folder> {
+        let folder = self.authority_folder()?;
+        if folder.has(AUTHORITY_KEY)? { Ok(folder) } else { self.admin_folder_with(AUTHORITY_KEY) }
+    }
+
+    fn admin_folder_with(&self, file: &str) -> Result<Folder> {
+        let folder = self.folder(ADMIN);
+        ensure!(
+            folder.has(file)?,
+            "changing the cluster needs {}, since the key in {EXCHANGE}/ only submits and asks. Run \
+             this where the cluster folder has {ADMIN}/",
+            folder.file(file).display()
+        );
+        Ok(folder)
     }
 
     /// A way in for [`MONITOR`] or [`BACKUP`]. With no key of its own, it has the exchange's.

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! DIR/trust.json    the public keys that a user needs
-//! DIR/exchange/     the exchange's own keys: submitting, the secret, the authority
+//! DIR/exchange/     the secret, and a key that can only submit and ask
+//! DIR/admin/        the keys that change the cluster: its own, and the authority's
 //! DIR/monitor/      a key that can only ask how the nodes are
 //! DIR/backup/       a key that can only read the feed
 //! DIR/desk/         a key that can only ask about accounts and totals

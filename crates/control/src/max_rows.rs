@@ -49,6 +49,7 @@ impl Control {
     /// Safe to repeat.
     pub async fn raise_max_rows(&self, rows: u32, raising: Raising) -> Result<Raised> {
         ensure!(rows <= MAX_ROWS, "no ledger takes more than {MAX_ROWS} rows in a batch");
+        let admin = self.admin_submitter()?;
         let mut max_rows = self.learn_max_rows().await?;
         ensure!(
             rows >= max_rows,
@@ -59,7 +60,7 @@ impl Control {
         let nodes = status(&self.transport()?).await.nodes;
         let to_restart = Vec::from_iter(nodes.into_iter().filter(is_small).map(|node| node.name));
         if rows > max_rows && (to_restart.is_empty() || raising == Raising::Now) {
-            let raised = self.submitter()?.raise_max_rows(rows).await;
+            let raised = admin.raise_max_rows(rows).await;
             let raised = raised.context("the ledger has not confirmed it, so run this again")?;
             max_rows = self.note_max_rows(raised)?;
         }

@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 impl Control {
     /// Takes a keep, a hold or a release, and gives the policy that results.
     pub async fn change_policy(&self, command: &Command) -> Result<Policy> {
-        let transport = self.transport()?;
+        let transport = self.admin_transport()?;
         let seen = self.history_by(Way::ThroughNodes)?.current().await?.edition;
         have_confirmed(&transport, seen, command).await
     }

@@ -71,8 +71,7 @@ impl Routes {
         };
         // It also still tells its peers what it was shown. That can halt it, which a key that only
         // reads may not.
-        let only_reads = caller.role == Role::Exchange && !caller.submits();
-        let seen = seen_header(&request).filter(|_| !only_reads);
+        let seen = seen_header(&request).filter(|_| !caller.only_reads());
         if let Some(seen) = seen {
             rollback::note(node, &caller, &method, seen);
         }

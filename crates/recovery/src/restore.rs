@@ -101,6 +101,7 @@ pub enum RestoredAs {
 impl Recovery {
     /// After a failure, mend what it names and call it again.
     pub async fn restore(&self, mut restoring: Restoring) -> Result<Restored> {
+        self.require_authority()?;
         self.catch_up().await?;
         let _alone = self.lock()?;
         // With no patience, so that a wrong endpoint is refused at once.
@@ -120,6 +121,10 @@ impl Recovery {
             Some(_) => None,
             None => survivors::find(self, &restoring.absent).await?,
         };
+        if survivors.is_some() {
+            // The heir takes its order from no other key, and by then the anchor is marked.
+            self.admin_transport()?;
+        }
         // A run that was cut short may have taken them off the roster.
         let edition = self.folder(EXCHANGE).signed_roster()?;
         let ever = edition.ledger_nodes_ever();

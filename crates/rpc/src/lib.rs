@@ -62,7 +62,7 @@ pub use peer::Peer;
 pub use public::{Exposure, PublicCertificate, PublicServer};
 pub use refusal::Refusal;
 pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
-pub use roster::{BACKUP, DESK, MONITOR, Member, Part, Role, Roster, RosterError};
+pub use roster::{ADMIN, BACKUP, DESK, MONITOR, Member, Part, Role, Roster, RosterError};
 pub use roster_sync::{MAX_ROSTER_BYTES, RosterOffer, RosterSync};
 pub use routes::{Params, PortKind, Route};
 pub use server::{Caller, Server};

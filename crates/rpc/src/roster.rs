@@ -6,11 +6,12 @@ use std::fmt;
 use rootbook_protocol::SliceRange;
 use serde::{Deserialize, Serialize};
 
-/// The monitor, the backup and the support desk are in the roster with the role `exchange`, because
+/// The monitor, the backup, the support desk and the administrator are in the roster with the role `exchange`, because
 /// auditors of 0.3.0 refuse a role that they do not know. These names are what limits them.
 pub const MONITOR: &str = "monitor";
 pub const BACKUP: &str = "backup";
 pub const DESK: &str = "desk";
+pub const ADMIN: &str = "admin";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -22,7 +23,7 @@ pub enum Role {
     Prover,
     OpenAuditor,
     BlindAuditor,
-    /// Submits batches and operates the cluster.
+    /// Submits batches. The keys of the exchange's other jobs have this role too.
     Exchange,
 }
 
@@ -87,13 +88,17 @@ pub struct Part {
 }
 
 impl Member {
+    pub fn is_admin(&self) -> bool {
+        self.role == Role::Exchange && self.name == ADMIN
+    }
+
     pub fn is_desk(&self) -> bool {
         self.role == Role::Exchange && self.name == DESK
     }
 
-    /// Whether this is the exchange itself. The keys of its other jobs have the same role.
-    pub fn submits(&self) -> bool {
-        self.role == Role::Exchange && ![MONITOR, BACKUP, DESK].contains(&self.name.as_str())
+    /// Whether this is one of the exchange's keys that can change nothing.
+    pub fn only_reads(&self) -> bool {
+        self.role == Role::Exchange && [MONITOR, BACKUP, DESK].contains(&self.name.as_str())
     }
 
     /// `None` means all of them.
@@ -263,6 +268,12 @@ impl Roster {
 
     pub fn named(&self, name: &str) -> Option<&Member> {
         self.members.iter().find(|member| member.name == name)
+    }
+
+    /// Whether administration has a key of its own. In a cluster of an earlier release the submitting
+    /// key has those rights, until `split-keys`.
+    pub fn has_admin(&self) -> bool {
+        self.members.iter().any(Member::is_admin)
     }
 
     pub fn with_key(&self, key: &[u8; 32]) -> Option<&Member> {

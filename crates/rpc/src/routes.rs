@@ -9,12 +9,12 @@ use std::fmt::{self, Display, Write};
 use http::Method;
 
 use crate::refusal::Refusal;
-use crate::roster::{BACKUP, DESK, MONITOR, Member, Role};
+use crate::roster::{ADMIN, BACKUP, DESK, MONITOR, Member, Role, Roster};
 
 /// A set of the kinds of caller in [`CALLER_NAMES`], one bit each.
 type Callers = u16;
 
-const CALLER_NAMES: [&str; 10] = [
+const CALLER_NAMES: [&str; 11] = [
     "ledger",
     "worker",
     "relay",
@@ -25,6 +25,7 @@ const CALLER_NAMES: [&str; 10] = [
     MONITOR,
     BACKUP,
     DESK,
+    ADMIN,
 ];
 const LEDGER: Callers = 1;
 const WORKER: Callers = 1 << 1;
@@ -36,6 +37,7 @@ const EXCHANGE: Callers = 1 << 6;
 const MONITOR_KEY: Callers = 1 << 7;
 const BACKUP_KEY: Callers = 1 << 8;
 const DESK_KEY: Callers = 1 << 9;
+const ADMIN_KEY: Callers = 1 << 10;
 
 const AUDITORS: Callers = OPEN_AUDITOR | BLIND_AUDITOR;
 const FEED_SERVERS: Callers = LEDGER | RELAY;
@@ -96,7 +98,7 @@ routes! {
     Credentials: POST "/v1/credentials" => DESK_KEY;
 
     /// A ticket to submit with, from the leader
-    Ticket: POST "/v1/ticket" => EXCHANGE;
+    Ticket: POST "/v1/ticket" => EXCHANGE | ADMIN_KEY;
     /// Submits a batch as its rows come
     SubmitFrames: POST "/v1/batches" => EXCHANGE;
     /// Submits a whole batch
@@ -112,18 +114,18 @@ routes! {
     /// Tells the leader why the exchange sends no batch
     Stopped: POST "/v1/stopped" => EXCHANGE;
     /// Hands over to another signing key
-    SigningKey: POST "/v1/signing-key" => EXCHANGE;
+    SigningKey: POST "/v1/signing-key" => ADMIN_KEY;
     /// Raises the most rows in a batch
-    MaxRows: POST "/v1/max-rows" => EXCHANGE;
+    MaxRows: POST "/v1/max-rows" => ADMIN_KEY;
     /// Takes a ledger node out of the voters
-    RemoveLedgerNode: POST "/v1/remove-ledger-node" => EXCHANGE;
+    RemoveLedgerNode: POST "/v1/remove-ledger-node" => ADMIN_KEY;
     /// Sets the retention, or pins or unpins a batch
-    Retention: POST "/v1/retention" => EXCHANGE;
+    Retention: POST "/v1/retention" => ADMIN_KEY;
     /// Says that a backup has finished
     BackedUp: POST "/v1/backed-up" => EXCHANGE | BACKUP_KEY;
 
     /// The process is alive
-    Health: GET "/healthz" => ROLES | MONITOR_KEY;
+    Health: GET "/healthz" => ROLES | MONITOR_KEY | ADMIN_KEY;
     /// The node is ready for work
     Readiness: GET "/readyz" => ROLES | MONITOR_KEY;
     /// Prometheus metrics
@@ -131,7 +133,7 @@ routes! {
     /// When recent batches reached each stage on the node
     Trace: GET "/v1/trace" => EXCHANGE | MONITOR_KEY;
     /// The node's state and newest batch
-    Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY | DESK_KEY;
+    Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY | DESK_KEY | ADMIN_KEY;
     /// The signed roster, if it is later than the caller's
     Roster: GET "/v1/roster" => ROLES | MONITOR_KEY | BACKUP_KEY;
     /// Offers a signed roster
@@ -242,11 +244,11 @@ routes! {
     /// Delivers the header that halted the caller
     Contradiction: POST "/v1/witnesses/contradiction" => LEDGER;
     /// Names members that the rollback check need not wait for
-    Dismiss: POST "/v1/witnesses/dismiss" => EXCHANGE;
+    Dismiss: POST "/v1/witnesses/dismiss" => ADMIN_KEY;
     /// How far a ledger node's log reaches, and who votes in it
     LogSummary: GET "/v1/succession" => EXCHANGE;
     /// Has a ledger node go on without a lost majority, once `restore` has marked the anchor
-    Succession: POST "/v1/succession" => EXCHANGE;
+    Succession: POST "/v1/succession" => ADMIN_KEY;
 }
 
 /// What stands for a path's `{parameters}`, in order. Those that a route lacks are empty.
@@ -291,7 +293,13 @@ impl Route {
     }
 
     /// Refuses with 403 unless `caller` may call this route.
-    pub fn admit(self, params: Params, port: PortKind, caller: &Member) -> Result<(), Refusal> {
+    pub fn admit(
+        self,
+        params: Params,
+        port: PortKind,
+        caller: &Member,
+        roster: &Roster,
+    ) -> Result<(), Refusal> {
         let applies = |(when, _): &&(When, Callers)| match when {
             When::OpenForm => params.contains(&"open"),
             When::OnWorker => port == PortKind::Worker,
@@ -300,7 +308,13 @@ impl Route {
         let callers = narrower.fold(self.row().callers, |callers, (_, fewer)| callers & fewer);
         match kind_of(caller) {
             kind if kind & callers != 0 => Ok(()),
-            MONITOR_KEY | BACKUP_KEY | DESK_KEY => {
+            EXCHANGE if callers == ADMIN_KEY => match roster.has_admin() {
+                true => Err(Refusal::forbidden(format!(
+                    "the exchange's key only submits and asks: this needs the key in {ADMIN}/"
+                ))),
+                false => Ok(()),
+            },
+            MONITOR_KEY | BACKUP_KEY | DESK_KEY | ADMIN_KEY => {
                 Err(Refusal::forbidden(format!("the {}'s key may not do this", caller.name)))
             }
             _ => Err(Refusal::forbidden(format!("the role {} may not do this", caller.role))),
@@ -336,6 +350,7 @@ fn kind_of(caller: &Member) -> Callers {
         (Role::Exchange, MONITOR) => MONITOR_KEY,
         (Role::Exchange, BACKUP) => BACKUP_KEY,
         (Role::Exchange, DESK) => DESK_KEY,
+        (Role::Exchange, ADMIN) => ADMIN_KEY,
         (Role::Exchange, _) => EXCHANGE,
     }
 }
@@ -367,7 +382,7 @@ fn describe(callers: Callers) -> String {
     };
     match CALLER_NAMES.len() - callers.count_ones() as usize {
         0 => "all".into(),
-        1 | 2 => format!("all but {}", names(!callers)),
+        1..=3 => format!("all but {}", names(!callers)),
         _ => names(callers),
     }
 }

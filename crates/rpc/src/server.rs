@@ -165,7 +165,7 @@ where
 
     async fn answer(&self, caller: &Caller, request: Request) -> Result<Response, Refusal> {
         let (route, params) = Route::find(request.method(), request.uri().path())?;
-        route.admit(params, self.kind, caller)?;
+        route.admit(params, self.kind, caller, &self.transport.roster())?;
         let vitals = self.transport.vitals();
         let tracer = self.transport.tracer();
         match route {

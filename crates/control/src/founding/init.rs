@@ -19,7 +19,7 @@ use rootbook_client::folder::{Platform, RealPlatform, SignedRoster};
 use rootbook_io::Inline;
 use rootbook_ledger::Past;
 use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing, Trust};
-use rootbook_rpc::{Authority, BACKUP, DESK, MONITOR, NodeKey, Role, Roster};
+use rootbook_rpc::{ADMIN, Authority, BACKUP, DESK, MONITOR, NodeKey, Role, Roster};
 
 use crate::Control;
 use crate::files::{self, DraftFolder, Readers};
@@ -179,7 +179,7 @@ impl<'a> Founding<'a> {
     /// Before the nodes' folders are there, so that each is written only once.
     fn split_keys(&mut self) -> Result<()> {
         let cluster = Control::from(Cluster::open(self.path)?.on(self.platform.clone()));
-        cluster.split_keys_among(&[MONITOR, BACKUP, DESK])?;
+        cluster.split_keys_among(&[ADMIN, MONITOR, BACKUP, DESK])?;
         (self.edition, self.trust) = (cluster.folder(EXCHANGE).signed_roster()?, cluster.trust()?);
         Ok(())
     }

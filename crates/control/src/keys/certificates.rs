@@ -20,7 +20,7 @@ use crate::files::{self, Readers};
 use crate::folder::{self, Folder, NEXT_KEY};
 use crate::{Control, x509};
 
-const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
+pub(super) const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
 /// Several of a node's looks at its files.
 const RELOAD_PATIENCE: Duration = Duration::from_secs(5);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
@@ -39,11 +39,11 @@ impl Control {
     /// The newest authority, which issues every certificate from the moment that it is added.
     pub fn authority(&self) -> Result<Authority> {
         let file = if self.has_next_authority()? { NEXT_AUTHORITY_KEY } else { AUTHORITY_KEY };
-        Ok(Authority::new(self.folder(EXCHANGE).key(file)?))
+        Ok(Authority::new(self.require_authority()?.key(file)?))
     }
 
     pub(crate) fn has_next_authority(&self) -> Result<bool> {
-        self.folder(EXCHANGE).has(NEXT_AUTHORITY_KEY)
+        self.authority_folder()?.has(NEXT_AUTHORITY_KEY)
     }
 
     /// To follow a sentence that says that a roster has not arrived. Empty at most times.
@@ -58,6 +58,7 @@ impl Control {
     pub fn add_certificates(&self, names: &[String], with_authority: bool) -> Result<Rotated> {
         let _alone = self.lock_if_up_to_date()?;
         let (mut roster, exchange) = (self.roster()?, self.folder(EXCHANGE));
+        let admin = self.require_authority()?;
         let edition = exchange.signed_roster()?;
         let eligible = roster.members().iter().filter(|member| !member.role.is_auditor());
         let eligible: Vec<_> = eligible.map(|member| member.name.clone()).collect();
@@ -80,16 +81,16 @@ impl Control {
         }
         if with_authority {
             // A copy of the folder may keep that file from the last change.
-            if self.next_key(&exchange, NEXT_AUTHORITY_KEY)?.public()
-                == exchange.key(AUTHORITY_KEY)?.public()
+            if self.next_key(&admin, NEXT_AUTHORITY_KEY)?.public()
+                == admin.key(AUTHORITY_KEY)?.public()
             {
-                exchange.write(
+                admin.write(
                     NEXT_AUTHORITY_KEY,
                     self.platform().new_key().to_pem(),
                     Readers::Owner,
                 )?;
             }
-            let old = Authority::new(exchange.key(AUTHORITY_KEY)?).certificate_pem();
+            let old = Authority::new(admin.key(AUTHORITY_KEY)?).certificate_pem();
             let both = old + &self.authority()?.certificate_pem();
             exchange.write(folder::AUTHORITY, both, Readers::Anyone)?;
         }
@@ -185,7 +186,8 @@ impl Control {
         let rotated = self.rotated(&old, unchecked)?;
         if self.has_next_authority()? {
             exchange.write(folder::AUTHORITY, &trial.authority_pem, Readers::Anyone)?;
-            fs::rename(exchange.file(NEXT_AUTHORITY_KEY), exchange.file(AUTHORITY_KEY))?;
+            let admin = self.require_authority()?;
+            fs::rename(admin.file(NEXT_AUTHORITY_KEY), admin.file(AUTHORITY_KEY))?;
         }
         self.publish(&roster, &self.trust()?)?;
         Ok(rotated)
@@ -237,7 +239,7 @@ impl Control {
         if member.role != Role::Prover || !self.has_next_authority()? {
             return Ok(());
         }
-        let old_authority = Authority::new(self.folder(EXCHANGE).key(AUTHORITY_KEY)?);
+        let old_authority = Authority::new(self.require_authority()?.key(AUTHORITY_KEY)?);
         let Some(mut public) = Config::read(folder)?.public else { return Ok(()) };
         if public.certificate.as_deref() == Some(ISSUED_PUBLIC_CERTIFICATE.as_ref())
             && has_issued(&old_authority, &files::read(&folder.file(ISSUED_PUBLIC_CERTIFICATE))?)?

@@ -116,7 +116,7 @@ impl Control {
         let is_new =
             trust.ledger_keys.iter().any(|known| known.key != key && known.last_batch.is_none());
         let is_made = self.handovers(key).await.is_ok_and(|all| handover_to(key, &all).is_some());
-        self.submitter()?.change_signing_key(key).await?;
+        self.admin_submitter()?.change_signing_key(key).await?;
         let handover = match (is_new, is_made) {
             (false, _) => Handover::None,
             (true, false) => Handover::Due,

@@ -1,20 +1,23 @@
 //! Gives each of the exchange's jobs a key that can do that job and no other.
 
 use anyhow::{Result, ensure};
-use rootbook_admin::cluster::{EXCHANGE, ISSUER, OFFLINE};
+use rootbook_admin::cluster::{AUTHORITY_KEY, EXCHANGE, ISSUER, OFFLINE};
 use rootbook_admin::identity::{add_member, dialling_member};
 use rootbook_admin::trust_names::EARLIER_TRUST;
 use rootbook_io::reached;
-use rootbook_rpc::{BACKUP, MONITOR, Role, Roster};
+use rootbook_rpc::{ADMIN, BACKUP, MONITOR, Role, Roster};
 
 use crate::Control;
+use crate::files::{self, Readers};
 use crate::folder::{self, Purpose};
+use crate::keys::certificates::NEXT_AUTHORITY_KEY;
 
 impl Control {
-    /// Writes `monitor/`, `backup/` and `issuer/`, and moves the signing keys from `exchange/` to
-    /// `offline/`. It is a step of `init`, and what a folder of 0.3.0 lacks. It is safe to repeat.
+    /// Writes `admin/`, `monitor/`, `backup/` and `issuer/`, and moves the authority's key and the
+    /// signing keys out of `exchange/`. It is a step of `init`, and what a folder of an earlier release
+    /// lacks. It is safe to repeat.
     pub fn split_keys(&self) -> Result<()> {
-        self.split_keys_among(&[MONITOR, BACKUP])
+        self.split_keys_among(&[ADMIN, MONITOR, BACKUP])
     }
 
     pub(crate) fn split_keys_among(&self, jobs: &[&str]) -> Result<()> {
@@ -35,7 +38,32 @@ impl Control {
             let name = self.folder(OFFLINE).made()?.write_signing_key(number, &key)?;
             exchange.remove(&name)?;
         }
-        Ok(())
+        self.move_authority()
+    }
+
+    /// Its present key is written last, since that is what makes `admin/` the place of both.
+    fn move_authority(&self) -> Result<()> {
+        let exchange = self.folder(EXCHANGE);
+        let admin = self.folder(ADMIN).made()?;
+        let has_moved = admin.has(AUTHORITY_KEY)?;
+        let mut left_over = Vec::new();
+        for name in [NEXT_AUTHORITY_KEY, AUTHORITY_KEY] {
+            if !exchange.has(name)? {
+                continue;
+            }
+            let pem = files::read(&exchange.file(name))?;
+            if !has_moved {
+                admin.write(name, &pem, Readers::Owner)?;
+            }
+            ensure!(
+                admin.has(name)? && files::read(&admin.file(name))? == pem,
+                "{EXCHANGE}/{name} is not the key in {ADMIN}/, so one of those folders is an old \
+                 copy: remove the key that is out of date"
+            );
+            left_over.push(name);
+        }
+        reached!("split keys: the authority's key is in both folders");
+        left_over.into_iter().try_for_each(|name| exchange.remove(name))
     }
 
     pub(crate) fn require_free_for_keys(&self, name: &str, roster: &Roster) -> Result<()> {

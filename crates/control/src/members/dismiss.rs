@@ -16,9 +16,8 @@ impl Control {
     /// Gives those of `names` that some ledger node was waiting for, and fails if there are none.
     /// It holds until that node's next start.
     pub async fn dismiss(&self, names: &BTreeSet<String>) -> Result<BTreeSet<String>> {
-        let transport = self.transport()?;
-        require_nobody_ahead(status(&transport).await, names)?;
-        let ledgers = transport.peers(Role::Ledger);
+        let ledgers = self.admin_transport()?.peers(Role::Ledger);
+        require_nobody_ahead(status(&self.transport()?).await, names)?;
         let tell = |ledger: &Peer| {
             ledger.post_json(Route::Dismiss.path(), names).timeout(PATIENCE).json::<Vec<String>>()
         };

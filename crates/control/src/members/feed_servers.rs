@@ -80,7 +80,9 @@ impl Control {
     }
 
     async fn remove_voter(&self, name: &str, is_listed: bool, retry: &mut Retry) -> Result<()> {
-        let transport = self.transport()?;
+        // A node that has lost its vote must also leave the roster.
+        self.require_authority()?;
+        let transport = self.admin_transport()?;
         loop {
             let calls = transport.peers(Role::Ledger).into_iter().map(|peer| {
                 let call = peer

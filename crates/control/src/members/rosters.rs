@@ -9,7 +9,7 @@ use futures::future::join_all;
 use rootbook_admin::cluster::{EXCHANGE, ISSUER};
 use rootbook_io::reached;
 use rootbook_protocol::{SigningKey, Trust};
-use rootbook_rpc::{Member, Peer, Roster, Route, Transport};
+use rootbook_rpc::{ADMIN, Member, Peer, Roster, Route, Transport};
 
 use crate::Control;
 use crate::files::{self, Readers};
@@ -88,6 +88,9 @@ impl Control {
             folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
             folder.write_trust(trust)?;
         }
+        if edition.roster.has_admin() && self.folder(ADMIN).is_there()? {
+            self.folder(ADMIN).write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
+        }
         if self.folder(ISSUER).is_there()? {
             self.folder(ISSUER).write_trust(trust)?;
         }
@@ -156,9 +159,11 @@ impl Control {
         self.folder(name).roster().ok()?.named(name).cloned()
     }
 
+    /// The administrator goes by the exchange's roster, and so has no copy that could differ.
     fn other_folders(&self, roster: &Roster) -> Result<Vec<Folder>> {
+        let has_own_copy = |it: &&Member| it.name != EXCHANGE && !it.is_admin();
         let mut folders = Vec::new();
-        for member in roster.members().iter().filter(|member| member.name != EXCHANGE) {
+        for member in roster.members().iter().filter(has_own_copy) {
             let folder = self.folder(&member.name);
             folders.extend(files::is_there(&folder.path)?.then_some(folder));
         }

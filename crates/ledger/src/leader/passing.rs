@@ -118,7 +118,12 @@ pub fn first_caller(node: &Node, passer: &Caller, call: &rpc::Request) -> Result
     let caller = key.and_then(|key| node.transport.roster().admit(&key.0));
     let caller =
         caller.ok_or_else(|| Refusal::forbidden("this key is not in the leader's roster"))?;
-    Route::SubmitFile.admit(Default::default(), PortKind::Usual, &caller)?;
+    Route::SubmitFile.admit(
+        Default::default(),
+        PortKind::Usual,
+        &caller,
+        &node.transport.roster(),
+    )?;
     Ok(caller.into())
 }
 

@@ -131,7 +131,8 @@ impl Restore<'_> {
         let newest = marker.newest().map(|saved| saved.batch);
         let order = SuccessionOrder { slot: marker.number, new_log };
         reached!("restore: about to give the heir its order");
-        let call = transport.peer(&survivors.heir).post_json(Route::Succession.path(), &order);
+        let heir = self.cluster.admin_transport()?.peer(&survivors.heir);
+        let call = heir.post_json(Route::Succession.path(), &order);
         let obeyed = call.repeatable().timeout(SuccessionOrder::PATIENCE).send().await;
         obeyed.with_context(|| {
             format!(

@@ -234,7 +234,7 @@ pub enum Operate {
     Anchor(anchor::Anchor),
     /// Move an earlier release's cluster and its history to a store. It is safe to repeat
     Upgrade(upgrade::Upgrade),
-    /// Give a folder from 0.3.0 a separate key for each job
+    /// Give an earlier release's folder a key for each job
     SplitKeys(split_keys::SplitKeys),
 }
 

@@ -1,5 +1,6 @@
 //! The commands as a user types them, against real processes.
 
+mod admin_key;
 mod ailing_store;
 mod backlogs;
 mod balancer;

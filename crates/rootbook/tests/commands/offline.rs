@@ -50,6 +50,7 @@ fn init_is_all_or_nothing() {
     shell.pipe(&repeated, "init c --genesis -").fails_with("line 5");
     shell.run(&format!("init c --genesis books.csv {SMALL}")).succeeds();
     let nodes = [
+        "admin",
         "auditor-1",
         "auditor-2",
         "backup",
@@ -88,13 +89,14 @@ fn each_folder_holds_its_own_keys_and_no_others() {
         assert!(!text.contains(SECRET) || is_in(&["ledger-", "exchange/", "issuer/"]), "{name}");
         assert!(!name.contains("signing") || is_in(&["ledger-", "offline/"]), "{name}");
         assert!(!name.contains("certifying") || is_in(&["issuer/"]), "{name}");
+        assert!(!name.contains("ca-key") || is_in(&["admin/"]), "{name}");
         assert!(!name.contains("/data/") || is_in(&["ledger-"]), "{name}");
         if name.ends_with("/key.pem") {
             assert!(!node_keys.contains(&text), "{name} is its own");
             node_keys.push(text);
         }
     }
-    assert_eq!(node_keys.len(), 11);
+    assert_eq!(node_keys.len(), 12);
 }
 
 #[test]

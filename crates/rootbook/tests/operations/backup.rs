@@ -138,6 +138,7 @@ fn nothing_is_restored_beside_a_ledger_node_that_runs() {
 fn the_old_ledger_comes_back_and_signs_nothing_even_for_an_old_copy_of_the_exchange() {
     let site = with_stale_backup();
     site.lose_ledger("old");
+    site.copy("c/admin", "old/admin");
     site.copy("c/exchange", "old/exchange");
     site.copy("c/trust.json", "old/trust.json");
     site.copy("c/store", "old/store");

@@ -47,7 +47,7 @@ fn assert_readers_are_limited(site: &Site) {
         forbidden_to(shell, MONITOR) == [&neither[..], &balances].concat()
     });
     assert_eq!(forbidden_to(shell, BACKUP), [&neither[..], &["/metrics", "/v1/reports"]].concat());
-    assert!(forbidden_to(shell, "exchange").is_empty());
+    assert_eq!(forbidden_to(shell, "exchange"), ["/v1/signing-key", "/v1/retention"]);
 
     fs::create_dir(shell.path("apart")).unwrap();
     for name in ["trust.json", MONITOR, BACKUP] {

@@ -104,7 +104,7 @@ fn a_removed_ledger_nodes_name_is_never_given_again() {
     let site = Site::running(SMALL);
     let shell = &site.shell;
     std::fs::create_dir(shell.path("copy")).unwrap();
-    for part in ["exchange", "offline", "trust.json"] {
+    for part in ["admin", "exchange", "offline", "trust.json"] {
         site.copy(&format!("c/{part}"), &format!("copy/{part}"));
     }
     let add = |cluster: &str| {
@@ -158,6 +158,7 @@ async fn a_roster_that_an_old_copy_signed_while_out_of_touch_undoes_no_change_of
         let site = Site::running(SMALL);
         let shell = &site.shell;
         std::fs::create_dir(shell.path("copy")).unwrap();
+        site.copy("c/admin", "copy/admin");
         site.copy("c/exchange", "copy/exchange");
         site.copy("c/trust.json", "copy/trust.json");
         let change = change.replace("PORT", &own_ports().to_string());
@@ -175,7 +176,7 @@ async fn a_roster_that_an_old_copy_signed_while_out_of_touch_undoes_no_change_of
 /// Only what is needed to sign, as a copy that is kept off site has.
 pub fn copy_without_nodes(site: &Site) -> Control {
     std::fs::create_dir(site.shell.path("copy")).unwrap();
-    for part in ["exchange", "offline", "trust.json"] {
+    for part in ["admin", "exchange", "offline", "trust.json"] {
         site.copy(&format!("c/{part}"), &format!("copy/{part}"));
     }
     Control::open(&site.shell.path("copy")).unwrap()

@@ -31,7 +31,7 @@ fn every_key_and_the_authority_change_with_no_restart() {
             &site,
             &format!("auditor enrol --name maker --require 1 --key {}", key.as_str().unwrap()),
         );
-        assert_eq!(step(&site, "certificates use")["members"].as_array().unwrap().len(), 9);
+        assert_eq!(step(&site, "certificates use")["members"].as_array().unwrap().len(), 10);
         assert_eq!(step(&site, "certificates retire")["unchecked"], serde_json::json!([]));
     });
     site.assert_sound();

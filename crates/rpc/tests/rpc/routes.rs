@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rootbook_rpc::{BACKUP, DESK, MONITOR, Method, Part, PortKind, Route};
+use rootbook_rpc::{ADMIN, BACKUP, DESK, MONITOR, Method, Part, PortKind, Route};
 
 use super::*;
 
@@ -20,7 +20,7 @@ const CALLERS: [(&str, Role); 10] = [
     (DESK, Role::Exchange),
 ];
 
-/// A letter where the caller is let through, and a dash where it gets 403.
+/// A letter where the caller is let through, and a dash where it gets 403, while the roster has no admin.
 const USUAL: &str = "
     LWRPOBE-KD GET /v1/seal?among=a,b
     ---P-----D GET /v1/mandate
@@ -163,6 +163,36 @@ async fn every_caller_has_exactly_its_rights_on_every_route() {
 }
 
 #[test]
+fn an_admin_in_the_roster_takes_from_the_exchange_all_that_changes_the_cluster() {
+    let member = |name: &str, role| {
+        let key = key_of(name).public();
+        Member { name: name.into(), role, key, address: None, public_url: None, part: None }
+    };
+    let [exchange, admin] = ["exchange", ADMIN].map(|name| member(name, Role::Exchange));
+    let allowed = |caller: &Member, other: &Member| {
+        let roster = Roster::new(vec![other.clone(), exchange.clone()]).unwrap();
+        let may_call =
+            |route: &Route| route.admit([""; 3], PortKind::Usual, caller, &roster).is_ok();
+        BTreeSet::from_iter(Route::all().filter(may_call))
+    };
+    let changes = BTreeSet::from([
+        Route::SigningKey,
+        Route::MaxRows,
+        Route::RemoveLedgerNode,
+        Route::Retention,
+        Route::Dismiss,
+        Route::Succession,
+    ]);
+    let to_find_the_leader = BTreeSet::from([Route::Ticket, Route::Health, Route::Status]);
+    assert_eq!(allowed(&admin, &admin), &changes | &to_find_the_leader);
+
+    // An earlier release let an auditor have that name.
+    let namesake = member(ADMIN, Role::OpenAuditor);
+    assert_eq!(&allowed(&exchange, &namesake) - &allowed(&exchange, &admin), changes);
+    assert!(allowed(&namesake, &namesake).is_disjoint(&changes));
+}
+
+#[test]
 fn the_matrix_reaches_every_route_and_the_printed_table_lists_it() {
     let route_of = |(_, method, path): (_, _, &str)| {
         Route::find(&method, path.split('?').next().unwrap()).unwrap().0
@@ -171,7 +201,7 @@ fn the_matrix_reaches_every_route_and_the_printed_table_lists_it() {
     let table = Route::table().to_string();
     assert_eq!(table.lines().count(), 2 + Route::all().count());
     assert!(table.contains(". On a worker: ledger, worker, relay, exchange, backup | A snapshot"));
-    assert!(table.contains("| `GET /v1/assets/{count}` | all but blind-auditor, monitor |"));
+    assert!(table.contains("| `GET /v1/assets/{count}` | all but blind-auditor, monitor, admin |"));
 }
 
 #[tokio::test]

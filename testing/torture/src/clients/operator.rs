@@ -66,7 +66,7 @@ impl Clients {
         loop {
             sleep(DISMISS_EVERY).await;
             let _asked_again =
-                join_all(self.transport.peers(Role::Ledger).into_iter().map(tend)).await;
+                join_all(self.admin.iter().flat_map(|it| it.peers(Role::Ledger)).map(tend)).await;
         }
     }
 

@@ -37,6 +37,8 @@ pub struct Clients {
     pub(super) rates: Rates,
     /// No partition cuts this one.
     pub(super) transport: Transport,
+    /// Likewise, to dismiss the wiped. A run that only records may lack that key.
+    pub(super) admin: Option<Transport>,
     pub(super) proof_servers: Vec<(String, Peer)>,
     pub(super) auditors: usize,
     /// The newest batch that any of them has heard of.
@@ -57,6 +59,7 @@ impl Clients {
             harmed: Mutex::default(),
             rates,
             transport: cluster.transport()?,
+            admin: cluster.admin_transport().ok(),
             proof_servers: cluster.proof_urls()?.into_iter().map(connect).collect::<Result<_>>()?,
             auditors: cluster.trust()?.auditors.iter().filter(|it| it.last_batch.is_none()).count(),
             head: AtomicU64::new(0),
@@ -70,6 +73,7 @@ impl Clients {
 
     /// For the operator, who dials every member at its true address.
     pub fn set_roster(&self, roster: Roster) {
+        self.admin.iter().for_each(|admin| admin.set_roster(roster.clone()));
         self.transport.set_roster(roster);
     }
 

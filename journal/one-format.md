@@ -1,0 +1,66 @@
+# One new format for the log, the checkpoint, the anchor and the store
+
+## The problem
+
+Six changes each need something new in what a ledger stores: the slot beside the seal, the control record, pins as commands, limits, a connector's offsets, and the early write.
+With a version each, an operator would face six upgrades, and the tests every pair of them.
+
+The layouts were never the obstacle. Entries, checkpoints and slots are JSON, and a reader passes over a field that it does not know. That is the danger: a node of `76499c28` would pass over a limit and
+seal another result, or copy a slot into the next without its note, or cancel a close whose slot is already on its way. So the new versions exist to stop old programs, and all else is optional fields.
+
+## What was chosen
+
+| What | Version | `76499c28` then |
+|---|---|---|
+| Log entry | 4 | Halts as it reads the entry. A leader reads its log up to its own first entry before it seals or cancels, so it does neither. |
+| Checkpoint | 3 | Halts. This covers a node that is sent a checkpoint in place of the entries. |
+| Slot | 2 | Refuses it, in a start's marker, `restore` and `anchor found` alike. |
+| A batch's object | The same, with an optional trailer | Reads it by ranges, as ever. |
+
+Older versions are read as they are, so nothing is migrated. Headers, deltas, proofs and receipts keep their bytes.
+
+**The upgrade step** is to restart the ledger nodes one at a time, with the leader last. Only a leader writes entries, so the format changes when the lead passes to a new node, and by then most are new.
+If the lead passes sooner, the old nodes halt, and roots wait until most have been restarted. Nothing is lost. There is no way back to the old program.
+
+A switch in the log would have spared that wait: new nodes write the old format until a command raises it. It lost because every change above would keep its old path alive behind that switch, for programs that nobody should run for longer than an upgrade.
+
+**Until it is released,** the format gains fields with `#[serde(default)]` and no further version. A result's link hashes a new field only when it is present, so old logs give their old links.
+
+| Need | Entry | Checkpoint | Slot | Store |
+|---|---|---|---|---|
+| A note (built) | `Close.note` | `last_note` | `Anchored.note`, `note_before`, `carried_notes` | The trailer |
+| The slot beside the seal | The version alone | | An optional early seal | |
+| [The control record](control-record.md), with the limits | A command, with the record as its body | The record | The record once, and then its number, digest and slot | A document, kept for ever |
+| Pins and the retention | A command each | Those that no edition has yet | An effect each | The policy's edition cites the last |
+| Stated flows | A frame, like the note, and a field of the close | | Only in the link, since they are amounts | |
+| Approvals | A command, with the id and the rows' mark | Those of ids not yet passed | An effect | A document |
+| The early write's rows | | | Encrypted, beside `Anchored.note` | |
+
+One trap: a leader's first entry is empty, and has no version. A close that it inherits may be of version 3. So a log is closed to old leaders only once a versioned entry of the new leader is committed.
+
+## The note
+
+A connector must know, after any takeover or restore, how far into its topic the saved batches reach. A place that is kept anywhere else is either ahead of the ledger or behind it. So it goes with the batch.
+
+| Where it could go | Verdict |
+|---|---|
+| In the header, or in `rows_mark` | Headers keep their bytes, and `restore` must make a header again from the rows alone. |
+| As rows of a special account | It would change roots, and auditors would see it. |
+| In the delta, and so in every cache and relay | It would outlast the most, but changes the feed that outside auditors read. |
+| An object of its own in the store | One more write for each batch, and one more kind of name to sweep, copy and scrub. |
+| **In the close, the checkpoint, the slot, and after the batch's slices** | No further write or request. Chosen. |
+
+- **The newest note outlasts batches without one,** so an operator's correction does not send a connector back to offset 0.
+- **Not knowing is not "none".** A restore takes the note from the anchor, or from the stored object of its last batch. With neither it says `lost`, and the connector must be told where to go on.
+  A slot also turns to `lost` when its first batch does not follow the anchor's last, as after a restore past a folder that went back. Otherwise a second restore would give an old note for the newest.
+- **A slot holds one copy.** Each slot repeats the newest batch and result, so a note inside either would be there three times. etcd keeps 200,000 slots: 60 MB for each 150 bytes of note, in hex.
+- **The same rows with another note are no repeat.** Two connectors often cut equal rows, such as none, at different offsets. The ledger can tell only while that note is the newest. After that it answers `saved`,
+  since the submit that did save the batch may be retrying, and must never hear "rejected".
+- **Two writers of one batch's object may differ,** since a node that took the batch from a peer's cache lacks its note. Either object counts as sound, so neither uses up a spare name.
+
+## What it does not do
+
+- The store gets a batch's note only if the writer still has it: the last 1,024 in memory, or the newest. After a longer outage of the store, older ones are only in the anchor.
+- Blocks have no notes. A restore without the anchor finds one only while the last batch's own object is there.
+- `restore` does not take a note from an old disk's log, or from a backup's object that the store has without one.
+- Only open batches can carry a note. `POST /v1/submit` and `PUT` have no header for it.
