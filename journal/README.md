@@ -23,6 +23,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Open batches](open-batches.md)
 - [Doing a batch's work before its close](steps.md)
 - [The Raft log, and fitting openraft to it](raft-log.md)
+- [One new format for the log, the checkpoint, the anchor and the store](one-format.md)
 - [Failover, and the log under open batches](failover.md)
 - [Old and empty disks](old-disks.md)
 - [Suspected losses that have no fix](suspected-losses.md)
@@ -113,6 +114,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A lost majority](lost-majority.md)
 - [Changing keys under a running cluster](rotation.md)
 - [A key for each job, and one name for each auditor](separate-keys.md)
+- [A key for administration](admin-key.md)
+- [The control record](control-record.md)
 - [A node's keys apart from its data](keys-and-data.md)
 - [Monitoring](monitoring.md)
 - [Tracing every batch](tracing.md)
