@@ -21,5 +21,5 @@ pub use bulk::{Dump, Generator, Loading, Passes, Run, Runs, Sorted, finest_slici
 pub use error::{Cause, Error, Meaning, without_amounts};
 pub use find::{account_on_line, scan};
 pub use gather::Gathered;
-pub use read::{Columns, DecimalMark, Ending, Input, Mark, Source, StreamReader};
+pub use read::{Columns, DecimalMark, Ending, Input, Mark, Source, StreamReader, read_json_row};
 pub use restate::restate;

@@ -43,6 +43,17 @@ impl Exchange {
         Self::of(ClusterFolder::open(folder.as_ref())?, settings)
     }
 
+    /// Calls wait out any outage, a full disk and a slow clock included.
+    pub fn waiting(cluster: impl Into<ClusterFolder>) -> Result<Self> {
+        let settings = SubmitterSettings {
+            patience: Duration::MAX,
+            waits_for_room: true,
+            waits_for_clocks: true,
+            ..SubmitterSettings::default()
+        };
+        Self::of(cluster, settings)
+    }
+
     /// For a folder that is open already, with a say in every setting.
     pub fn of(cluster: impl Into<ClusterFolder>, settings: SubmitterSettings) -> Result<Self> {
         // Nothing tells it what became of the ledger before now.
@@ -115,6 +126,17 @@ impl Exchange {
     pub async fn last_note(&self) -> Result<Position> {
         let submitter = self.submitter();
         submitter.last_note().await.with_context(|| submitter.trouble())
+    }
+
+    /// The most rows that the ledger takes in a batch.
+    pub async fn max_rows(&self) -> Result<u32> {
+        let submitter = self.submitter();
+        submitter.max_rows().await.with_context(|| submitter.trouble())
+    }
+
+    /// The newest reason why a call failed, for a caller who is still waiting.
+    pub fn trouble(&self) -> String {
+        self.submitter().trouble()
     }
 
     /// The last id up to which the store has every batch. Keep later ones, though they are saved:

@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_books::{Columns, Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
-use rootbook_client::submit::{CloseTime, Kind, Outcome, SubmitterSettings};
+use rootbook_client::submit::{CloseTime, Kind, Outcome};
 use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -85,13 +85,7 @@ impl Stream {
         #[cfg(target_os = "linux")]
         let _may_be_no_pipe = rustix::pipe::fcntl_setpipe_size(&input, PIPE_BYTES);
         // The rows of a rejected batch are gone, so its own submit must outlast every outage.
-        let settings = SubmitterSettings {
-            patience: Duration::MAX,
-            waits_for_room: true,
-            waits_for_clocks: true,
-            ..Default::default()
-        };
-        let exchange = Exchange::of(self.cluster.clone(), settings)?;
+        let exchange = Exchange::waiting(self.cluster.clone())?;
         exchange.warm_up();
         let clock = self.cluster.platform().clock();
         let backlog = Backlog::of(input, started, clock, BACKLOG_MEMORY_BYTES, self.spill_folders)?;

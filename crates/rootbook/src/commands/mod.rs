@@ -15,6 +15,7 @@ mod feed_servers;
 mod heads;
 mod issue;
 mod jump;
+mod kafka;
 mod ledger;
 mod max_rows;
 mod monitor;

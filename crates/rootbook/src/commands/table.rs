@@ -10,7 +10,7 @@ use clap::Subcommand;
 use super::threads::{on_every_core, on_this_thread};
 use super::{
     anchor, auditor, backup, books, can_stop, certificates, check, desk, dismiss, explain,
-    feed_servers, issue, ledger, max_rows, monitor, past,
+    feed_servers, issue, kafka, ledger, max_rows, monitor, past,
 };
 use super::{
     prove, prover, reconcile, run, signing_key, sites, split_keys, spool, status, stream, submit,
@@ -94,6 +94,8 @@ pub enum Exchange {
     /// Submit batches from standard input, sending each row as it comes. Exits 1 at the first that
     /// cannot be saved
     Stream(stream::Stream),
+    /// Turn a Kafka topic's events into batches, each event exactly once, until stopped
+    Kafka(Box<kafka::Kafka>),
     /// Keep batches in a folder, and submit them through any outage
     #[command(subcommand)]
     Spool(spool::Spool),
@@ -119,6 +121,7 @@ impl Exchange {
             Self::Submit(submit) => Ok(submit.run(output)),
             Self::Outcome(ask) => Ok(ask.run(output)),
             Self::Stream(stream) => Ok(stream.run(output)),
+            Self::Kafka(kafka) => kafka.run(output),
             Self::Spool(spool) => spool.run(output),
             Self::Key(key) => key.run(output),
             Self::Link(link) => link.run(output),

@@ -113,7 +113,9 @@ pub fn note_at(level: Level, text: impl Display) {
 /// Shows the faults that the exchange's library carries on after, which it only logs.
 pub fn note_exchange_warnings() {
     let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
-    let logs = logs.with_env_filter("rootbook_exchange=warn,rootbook_client::folder::seen=warn");
+    let logs = logs.with_env_filter(
+        "rootbook_exchange=warn,rootbook_kafka=info,rootbook_client::folder::seen=warn",
+    );
     let _already_shown = logs.with_writer(Stderr::detect()).try_init();
 }
 

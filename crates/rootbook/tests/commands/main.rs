@@ -19,6 +19,7 @@ mod holds;
 mod idle_connections;
 mod inputs;
 mod issuing;
+mod kafka;
 mod lasting_evidence;
 mod lost_folders;
 mod manual;

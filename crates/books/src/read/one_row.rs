@@ -1,0 +1,17 @@
+//! A row of JSON Lines that is part of a larger message.
+
+use rootbook_submit::{Kind, Row};
+
+use super::number::Notation;
+use super::{Columns, DecimalMark, Wanted, json_lines};
+use crate::Cause;
+
+/// Hands over the row that `text` is, and gives its kind.
+pub fn read_json_row(text: &str, take: impl FnOnce(Row)) -> Result<Kind, Cause> {
+    let mut read = Kind::Changes;
+    json_lines::row(1, text, None, &Columns::default(), Wanted::Amounts, |kind, raw| {
+        read = kind;
+        raw.check(kind, Notation::Seen(DecimalMark::Point)).map(take)
+    })?;
+    Ok(read)
+}

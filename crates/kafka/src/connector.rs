@@ -1,0 +1,312 @@
+//! Takes the cutter's batches to the ledger, or stands by while another connector does.
+//!
+//! There is no lease. Each batch names the id that it follows, so of two connectors the ledger takes
+//! one's, and the other learns that from its rejection.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, anyhow};
+use rootbook_client::folder::ClusterFolder;
+use rootbook_exchange::{Exchange, Kind, LastNote, OpenBatch, Outcome, Position, Reason, Row};
+use rootbook_protocol::Root;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{info, warn};
+
+use crate::cutting::{Cut, Cutter, Places, Room, Settings, Stop, Summary, Unrelated};
+use crate::shared::{Ended, Shared};
+use crate::start::{Start, how_to_start, last_cut};
+use crate::topic::Topic;
+
+/// How often a batch closes, even with no events, so that a standby can tell that all is well.
+const PERIOD: Duration = Duration::from_millis(500);
+/// A standby takes over once no connector has saved a batch for this long.
+const TAKEOVER: Duration = Duration::from_millis(2500);
+const WATCH_PERIOD: Duration = Duration::from_millis(200);
+/// No batch closes while a partition has been silent for this long: its root would pass for current.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// How long anything may be awaited before that is said.
+const WORTH_TELLING: Duration = Duration::from_secs(5);
+
+pub struct Connector {
+    pub cluster: ClusterFolder,
+    pub topic: Topic,
+    pub start: Option<Start>,
+    pub skipped: Places,
+    /// An id is known while its event is among this many of a partition's last offsets.
+    pub remembered: u64,
+    /// How long a debit may wait for its credit.
+    pub most_held: Duration,
+}
+
+pub struct Saved {
+    pub id: u64,
+    pub batch: u64,
+    pub root: Root,
+}
+
+impl Connector {
+    /// It waits out any outage of the ledger or the brokers, and ends only if somebody must act.
+    pub async fn run(self, mut tell: impl FnMut(Saved)) -> Result<Infallible> {
+        let exchange = Exchange::waiting(self.cluster.clone())?;
+        loop {
+            let Err(ended) = self.run_from_last_cut(&exchange, &mut tell).await;
+            match ended {
+                Ended::Afresh(cause) => warn!("reading again from the ledger's offsets: {cause}"),
+                Ended::Failed(error) => return Err(error),
+                Ended::Stopped(stop) => {
+                    exchange.report_stop(&format!("topic {}: {stop}", self.topic.name)).await;
+                    return Err(stop.into());
+                }
+            }
+            sleep(PERIOD).await;
+        }
+    }
+
+    async fn run_from_last_cut(
+        &self,
+        exchange: &Exchange,
+        tell: &mut impl FnMut(Saved),
+    ) -> Result<Infallible, Ended> {
+        let reader = self.topic.open().await?;
+        let position = position(exchange).await;
+        let last_id = position.last_id.0;
+        if last_cut(&self.topic.name, self.start.as_ref(), &position)?.is_none()
+            && !matches!(exchange.outcome(last_id).await, Outcome::Saved { batch: 0, .. })
+            && !reader.is_empty().await?
+        {
+            let cause = "the ledger has batches that may have come from this topic, and no offsets";
+            return Err(anyhow!("{cause}. {}", how_to_start(last_id)).into());
+        }
+        let writer = rand::random_range(1..=u32::MAX);
+        let settings = Settings {
+            writer,
+            remembered: self.remembered,
+            most_held_batches: self.most_held.div_duration_f64(PERIOD) as u64,
+            skipped: self.skipped.clone(),
+        };
+        let shared = Arc::new(Shared::new(Cutter::new(settings, self.cut_at(&position)?)));
+        let reading = AbortOnDropHandle::new(tokio::spawn({
+            let shared = shared.clone();
+            async move { reader.feed(&shared).await }
+        }));
+        let maker = Maker { connector: self, exchange, shared: &shared, writer, position };
+        tokio::select! {
+            ended = reading => ended.context("the topic's reader failed")?,
+            ended = maker.run(tell) => ended,
+        }
+    }
+
+    fn cut_at(&self, position: &Position) -> Result<Cut> {
+        let cut = last_cut(&self.topic.name, self.start.as_ref(), position)?;
+        Ok(cut.unwrap_or_else(|| Cut::start(&self.topic.name, &[])))
+    }
+}
+
+/// Says why, if the ledger takes long.
+async fn from_the_ledger<T>(exchange: &Exchange, answer: impl Future<Output = T>) -> T {
+    let mut answer = pin!(answer);
+    if let Ok(answer) = timeout(WORTH_TELLING, &mut answer).await {
+        return answer;
+    }
+    warn!("waiting for the ledger: {}", exchange.trouble());
+    answer.await
+}
+
+async fn position(exchange: &Exchange) -> Position {
+    let asking = async {
+        loop {
+            match timeout(TAKEOVER, exchange.last_note()).await {
+                Ok(Ok(position)) => return position,
+                _ => sleep(WATCH_PERIOD).await,
+            }
+        }
+    };
+    from_the_ledger(exchange, asking).await
+}
+
+struct Maker<'a> {
+    connector: &'a Connector,
+    exchange: &'a Exchange,
+    shared: &'a Shared,
+    writer: u32,
+    /// As the ledger last told it.
+    position: Position,
+}
+
+impl Maker<'_> {
+    async fn run(mut self, tell: &mut impl FnMut(Saved)) -> Result<Infallible, Ended> {
+        loop {
+            self.stand_by().await?;
+            let mut last_id = self.position.last_id.0;
+            let mut closes_at = Instant::now();
+            while let Some(saved) = self.make_batch(last_id, &mut closes_at).await? {
+                last_id = saved.id;
+                tell(saved);
+                self.shared.cutter.lock().check_holds()?;
+            }
+            let position = position(self.exchange).await;
+            if position.last_id.0 < last_id {
+                return Err(Ended::Afresh(format!("its last id is now {}", position.last_id)));
+            }
+            self.adopt(position)?;
+        }
+    }
+
+    fn adopt(&mut self, position: Position) -> Result<(), Ended> {
+        let cut = self.connector.cut_at(&position)?;
+        self.position = position;
+        let adopted = self.shared.cutter.lock().adopt(cut)?;
+        adopted.map_err(|Unrelated| Ended::Afresh("they are behind this connector's".into()))
+    }
+
+    fn noted_id(&self) -> Option<u64> {
+        match &self.position.note {
+            LastNote::Saved(saved) => Some(saved.id.0),
+            _ => None,
+        }
+    }
+
+    /// A partition that keeps a batch from being made.
+    fn awaited(&self) -> Option<usize> {
+        self.shared.cutter.lock().awaited(self.shared.now().saturating_sub(SILENCE))
+    }
+
+    /// Keeps up with another connector's batches. Ends once none come, and this one can make the next.
+    async fn stand_by(&mut self) -> Result<(), Ended> {
+        let mut noted_at = Instant::now();
+        let mut is_standby = false;
+        let mut has_warned = false;
+        loop {
+            let writer = self.shared.cutter.lock().last_cut().writer;
+            let is_due = [0, self.writer].contains(&writer) || noted_at.elapsed() >= TAKEOVER;
+            match self.awaited() {
+                None if is_due => break,
+                Some(partition) if noted_at.elapsed() >= WORTH_TELLING && !has_warned => {
+                    warn!("no batch closes until partition {partition} is read");
+                    has_warned = true;
+                }
+                _ => {}
+            }
+            sleep(WATCH_PERIOD).await;
+            let position = position(self.exchange).await;
+            // A lower one is from a leader that has lost its place.
+            if position.last_id <= self.position.last_id {
+                continue;
+            }
+            let noted_id = self.noted_id();
+            self.adopt(position)?;
+            if self.noted_id() != noted_id {
+                noted_at = Instant::now();
+                if !std::mem::replace(&mut is_standby, true) {
+                    info!("standing by, since another connector saves batches");
+                }
+            }
+        }
+        if is_standby {
+            info!("taking over after id {}", self.position.last_id);
+        }
+        Ok(())
+    }
+
+    /// `None` if the ledger must be asked where it is: another batch may have the id.
+    async fn make_batch(
+        &self,
+        after: u64,
+        closes_at: &mut Instant,
+    ) -> Result<Option<Saved>, Ended> {
+        let id = after.checked_add(1).context("no id is left")?;
+        let most_rows = from_the_ledger(self.exchange, self.exchange.max_rows()).await? as usize;
+        let open = || self.exchange.open_batch(id, Some(after), Kind::Changes);
+        let mut batch = open();
+        let room = loop {
+            let room = self.shared.cutter.lock().take(most_rows, |row| push(&mut batch, row))?;
+            if room == Room::Full || Instant::now() >= *closes_at {
+                break room;
+            }
+            let _or_it_is_time = timeout_at(*closes_at, self.shared.has_read.notified()).await;
+        };
+        if self.awaited().is_some() {
+            return Ok(None);
+        }
+        let is_on_time = room == Room::Left && closes_at.elapsed() < PERIOD / 2;
+        *closes_at = if is_on_time { *closes_at } else { Instant::now() } + PERIOD;
+        self.shared.cutter.lock().close(most_rows, |row| push(&mut batch, row));
+        loop {
+            let (cut, note) = self.shared.cutter.lock().cut()?;
+            batch.set_note(note);
+            let outcome = match self.backlog_time() {
+                Some(time) => from_the_ledger(self.exchange, batch.close_at(time)).await,
+                None => from_the_ledger(self.exchange, batch.close()).await,
+            };
+            let mut cutter = self.shared.cutter.lock();
+            match outcome {
+                Outcome::Saved { batch, root } => {
+                    let summary = cutter.saved(cut, room);
+                    report(&summary, &cutter);
+                    return Ok(Some(Saved { id, batch, root }));
+                }
+                Outcome::Rejected(Reason::Overdraft { row }) => cutter.overdrawn(row),
+                Outcome::Rejected(reason) if !is_about_another_writer(&reason) => {
+                    return Err(match reason.row().and_then(|row| cutter.place_of(row)) {
+                        Some(place) => Stop::BadEvent { place, cause: reason.to_string() }.into(),
+                        None => anyhow!("id {id} was rejected: {reason}. It had {cut}").into(),
+                    });
+                }
+                Outcome::Rejected(_) => return Ok(None),
+                Outcome::Unknown { cause } => {
+                    warn!("id {id} may or may not be saved, and the ledger will say: {cause}");
+                    drop(cutter);
+                    sleep(PERIOD).await;
+                    return Ok(None);
+                }
+            }
+            batch = open();
+            cutter.rows().for_each(|row| push(&mut batch, row));
+        }
+    }
+
+    /// A batch of old events is the books as of their time, which questions about the past go by.
+    fn backlog_time(&self) -> Option<SystemTime> {
+        let time_ms =
+            self.shared.cutter.lock().backlog_ms(self.shared.now().saturating_sub(SILENCE))?;
+        let time = UNIX_EPOCH + Duration::from_millis(time_ms.try_into().ok()?);
+        time.elapsed().is_ok_and(|age| age >= WORTH_TELLING).then_some(time)
+    }
+}
+
+fn push(batch: &mut OpenBatch, row: Row) {
+    batch.push(row).expect("an event's rows were checked as they were read");
+}
+
+fn is_about_another_writer(reason: &Reason) -> bool {
+    matches!(
+        reason,
+        Reason::SavedWithOtherRows { .. }
+            | Reason::SavedWithOtherNote { .. }
+            | Reason::IdTooLow { .. }
+            | Reason::NotAfter { .. }
+            | Reason::AfterRejected { .. }
+            | Reason::Fenced
+    )
+}
+
+fn report(summary: &Summary, cutter: &Cutter) {
+    if let Some(place) = summary.reused_ids.first() {
+        let count = summary.reused_ids.len();
+        warn!(
+            "{place}: dropped, since an earlier event with other rows has its id ({count} in this batch)"
+        );
+    }
+    let telling_batches = WORTH_TELLING.div_duration_f64(PERIOD) as u64;
+    if let Some((place, batches)) = cutter.longest_held()
+        && batches > 0
+        && batches % telling_batches == 0
+    {
+        let count = cutter.held_count();
+        warn!("{place}: held back, since it would overdraw a balance ({count} in all)");
+    }
+}

@@ -1,0 +1,111 @@
+//! Puts the partitions' records into one order, as near as it can to that in which they were sent.
+//!
+//! Only speed depends on it. A cut in that order seldom has a debit without its credit, and each
+//! that does costs a rejection.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::event::Event;
+use super::places::Place;
+
+/// How much later than a record one that was sent before it may reach another partition.
+const SKEW: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub offset: u64,
+    /// Of the event's id and its time, which tell nothing of any balance.
+    pub checksum: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub offset: u64,
+    /// The producer's or the broker's, in milliseconds since 1970.
+    pub time_ms: i64,
+    /// By the reader's stopwatch.
+    pub arrived: Duration,
+    /// Or what is wrong with it.
+    pub event: Result<Event, String>,
+    pub(super) checksum: u32,
+}
+
+impl Record {
+    /// `latest_ms` is the latest that it can have been sent. A time beyond that would starve its partition.
+    pub fn new(offset: u64, time_ms: i64, latest_ms: i64, arrived: Duration, value: &[u8]) -> Self {
+        let event = Event::parse(value);
+        let id = event.as_ref().map_or([0; 16], |event| event.id.0);
+        let mut checksum = crc32fast::Hasher::new();
+        checksum.update(&id);
+        checksum.update(&time_ms.to_le_bytes());
+        let checksum = checksum.finalize();
+        Self { offset, time_ms: time_ms.min(latest_ms), arrived, event, checksum }
+    }
+
+    pub(super) fn fingerprint(&self) -> Fingerprint {
+        Fingerprint { offset: self.offset, checksum: self.checksum }
+    }
+
+    /// An event with no rows takes room too.
+    fn weight(&self) -> usize {
+        1 + self.event.as_ref().map_or(0, Event::row_count)
+    }
+}
+
+/// The records of one partition that no batch has taken.
+#[derive(Default)]
+pub(super) struct Queue {
+    records: VecDeque<Record>,
+    weight: usize,
+    /// Every record below this has been read.
+    pub read_to: u64,
+    /// When a fetch last began that reached the partition's end.
+    pub was_at_end: Option<Duration>,
+    /// The later of that and the last record's arrival.
+    pub was_heard: Option<Duration>,
+}
+
+impl Queue {
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn front(&self) -> Option<&Record> {
+        self.records.front()
+    }
+
+    /// Where the records that are taken end. Transactions leave offsets that no record has.
+    pub fn taken_to(&self) -> u64 {
+        self.front().map_or(self.read_to, |record| record.offset)
+    }
+
+    pub fn push(&mut self, record: Record) {
+        self.was_heard = self.was_heard.max(Some(record.arrived));
+        self.weight += record.weight();
+        self.records.push_back(record);
+    }
+
+    pub fn put_back(&mut self, record: Record) {
+        self.weight += record.weight();
+        self.records.push_front(record);
+    }
+
+    pub fn pop_below(&mut self, end: u64) -> Option<Record> {
+        let record = self.records.pop_front_if(|record| record.offset < end)?;
+        self.weight -= record.weight();
+        Some(record)
+    }
+}
+
+/// The oldest record, unless an older one may still come. Those up to `reached_ms` are overdue.
+pub(super) fn next(queues: &[Queue], reached_ms: Option<i64>) -> Option<(Place, &Record)> {
+    let fronts = queues.iter().enumerate().filter_map(|(at, queue)| Some((at, queue.front()?)));
+    let (partition, record) = fronts.min_by_key(|(_, it)| (it.time_ms, it.arrived))?;
+    let has_no_older =
+        |queue: &Queue| queue.front().is_some() || queue.was_at_end >= Some(record.arrived + SKEW);
+    let is_next = Some(record.time_ms) <= reached_ms || queues.iter().all(has_no_older);
+    is_next.then_some((Place { partition, offset: record.offset }, record))
+}

@@ -1,0 +1,443 @@
+//! Decides which events each batch holds. It is handed records, times and the ledger's answers.
+//!
+//! ```text
+//!                       ┌── overdrawn ◀──┐
+//! read ─▶ take, again and again ─▶ close ─▶ cut ─▶ saved
+//!                                           └────▶ adopt, if another batch got the id
+//! ```
+//!
+//! **Invariant.** With the last saved cut, each event below its partition's `to` is in exactly one saved
+//! batch, or is held, or was left out as a repeat or by `--skip`. No event from `to` on is in any.
+//! Nothing but [`Cutter::saved`] and [`Cutter::adopt`] changes that cut.
+
+mod cut;
+mod draft;
+mod event;
+mod held;
+mod merge;
+mod places;
+mod stop;
+mod window;
+
+use std::mem;
+use std::time::Duration;
+
+use rootbook_exchange::{Note, Row};
+
+pub use cut::{Cut, PartitionCut};
+use draft::{Draft, Fate, Item, Source};
+pub use event::Event;
+use held::{Held, Holds};
+use merge::Queue;
+pub use merge::Record;
+pub use places::{Offsets, Place, Places};
+pub use stop::Stop;
+use window::Window;
+
+/// With [`MOST_REPEAT_RUNS`], this leaves a note room for over a thousand held events.
+pub const MOST_PARTITIONS: usize = 256;
+/// A batch with this many separate runs of repeats is full.
+const MOST_REPEAT_RUNS: usize = 1000;
+/// After this many rejections, each further one halves the batch, so that some root comes soon.
+const MOST_REJECTIONS: u32 = 8;
+/// Held events may wait for each other, so they are all tried together once in this many batches.
+const TRIAL_PERIOD: u64 = 4;
+/// The rows and events that all queues have together before the reader pauses.
+const QUEUED_WEIGHT: usize = 400_000;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub writer: u32,
+    /// An id is known while its event is among this many of a partition's last offsets.
+    pub remembered: u64,
+    /// An event that has been held for this many batches stops the connector.
+    pub most_held_batches: u64,
+    pub skipped: Places,
+}
+
+/// What [`Cutter::take`] has come to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Left,
+    Full,
+}
+
+/// What a saved batch did.
+#[derive(Debug, Default)]
+pub struct Summary {
+    /// Repeats whose rows were not those of the first event with their id.
+    pub reused_ids: Vec<Place>,
+}
+
+/// The ledger's cut does not follow from what this has read, so start afresh from it.
+#[derive(Debug)]
+pub struct Unrelated;
+
+pub struct Cutter {
+    settings: Settings,
+    /// That of the last saved batch.
+    cut: Cut,
+    queues: Vec<Queue>,
+    window: Window,
+    holds: Holds,
+    draft: Draft,
+    /// How many batches have been saved since held events were last tried together.
+    untried_batches: u64,
+    /// Whether any event has come since then.
+    has_news: bool,
+}
+
+impl Cutter {
+    pub fn new(settings: Settings, cut: Cut) -> Self {
+        let mut cutter = Self {
+            settings,
+            cut,
+            queues: Vec::new(),
+            window: Window::default(),
+            holds: Holds::new(),
+            draft: Draft::default(),
+            untried_batches: 0,
+            has_news: true,
+        };
+        cutter.add_partitions(cutter.cut.partitions.len());
+        cutter
+    }
+
+    /// Makes it know of at least `count`.
+    pub fn add_partitions(&mut self, count: usize) {
+        let count = count.max(self.queues.len());
+        self.queues.resize_with(count, Queue::default);
+        self.cut.partitions.resize_with(count, PartitionCut::default);
+    }
+
+    pub fn last_cut(&self) -> &Cut {
+        &self.cut
+    }
+
+    /// The first offset that is needed of a partition that has the offsets from `first` to before `end`.
+    pub fn begin(&self, partition: usize, first: u64, end: u64) -> Result<u64, Stop> {
+        let PartitionCut { to, ref held, .. } = self.cut.partitions[partition];
+        if end < to {
+            return Err(Stop::Rewritten { partition, to });
+        }
+        let skipped = self.settings.skipped.of(partition);
+        let needed = held.runs().iter().cloned().chain(Some(to..u64::MAX));
+        let mut lost = needed.map(|run| run.start..run.end.min(first));
+        if let Some(run) = lost.find(|run| !skipped.covers(run)) {
+            return Err(Stop::Lost { partition, first: run.start, last: run.end - 1 });
+        }
+        let remembered = to.saturating_sub(self.settings.remembered.max(1));
+        Ok(held.iter().next().unwrap_or(to).min(remembered).max(first))
+    }
+
+    /// Says where reading a partition starts, which is no later than [`Self::begin`] has asked.
+    pub fn read_from(&mut self, partition: usize, start: u64) {
+        self.queues[partition].read_to = start;
+    }
+
+    /// Takes a partition's next record.
+    pub fn read(&mut self, partition: usize, record: Record) -> Result<(), Stop> {
+        let queue = &mut self.queues[partition];
+        if record.offset < queue.read_to {
+            return Err(Stop::Rewritten { partition, to: queue.read_to });
+        }
+        queue.read_to = record.offset + 1;
+        queue.push(record);
+        self.absorb(partition)
+    }
+
+    /// Notes that every record below `position` has been read, and when a fetch began that found no more.
+    pub fn reach(
+        &mut self,
+        partition: usize,
+        position: u64,
+        was_at_end: Option<Duration>,
+    ) -> Result<(), Stop> {
+        let queue = &mut self.queues[partition];
+        if position < queue.read_to {
+            return Err(Stop::Rewritten { partition, to: queue.read_to });
+        }
+        queue.read_to = position;
+        queue.was_at_end = queue.was_at_end.max(was_at_end);
+        queue.was_heard = queue.was_heard.max(was_at_end);
+        Ok(())
+    }
+
+    /// Whether reading the partition should wait. One with no record never does.
+    pub fn is_backed_up(&self, partition: usize) -> bool {
+        self.queues[partition].weight() > QUEUED_WEIGHT / self.queues.len()
+    }
+
+    /// A partition that keeps a batch from being made: it is not read up to the last cut, or it has
+    /// no record to give and was not heard from since `since`.
+    pub fn awaited(&self, since: Duration) -> Option<usize> {
+        let is_ready = |(queue, cut): (&Queue, &PartitionCut)| {
+            queue.read_to >= cut.to && (queue.front().is_some() || queue.was_heard >= Some(since))
+        };
+        self.queues.iter().zip(&self.cut.partitions).position(|it| !is_ready(it))
+    }
+
+    /// Moves the queued records that the last cut has passed into the window, and perhaps the holds.
+    fn absorb(&mut self, partition: usize) -> Result<(), Stop> {
+        let cut = &self.cut.partitions[partition];
+        while let Some(record) = self.queues[partition].pop_below(cut.to) {
+            if cut.contradicts(&record) {
+                return Err(Stop::Rewritten { partition, to: cut.to });
+            }
+            let place = Place { partition, offset: record.offset };
+            let Ok(event) = record.event else { continue };
+            self.window.remember(place, &event);
+            if cut.held.contains(place.offset) && !self.settings.skipped.contains(place) {
+                self.holds.insert(place, Held { event, waits_for: None, batches: 0 });
+            }
+        }
+        let offset = cut.to.saturating_sub(self.settings.remembered);
+        self.window.forget_below(Place { partition, offset });
+        Ok(())
+    }
+
+    /// Adds the events that are ready to the batch, and hands over their rows.
+    pub fn take(&mut self, most_rows: usize, mut send: impl FnMut(Row)) -> Result<Room, Stop> {
+        if self.queues.iter().zip(&self.cut.partitions).any(|(queue, cut)| queue.read_to < cut.to) {
+            return Ok(Room::Left);
+        }
+        let held_rows: usize = self.holds.values().map(|held| held.event.row_count()).sum();
+        let room = most_rows - held_rows.min(most_rows / 2);
+        while let Some((place, record)) = merge::next(&self.queues, self.draft.reached_ms) {
+            let is_first = self.draft.items.is_empty();
+            let fate = match self.judge(place, record, most_rows) {
+                Ok(fate) => fate,
+                Err(stop) if is_first => return Err(stop),
+                // What came before it is saved first.
+                Err(_) => return Ok(Room::Full),
+            };
+            let sent = record.event.as_ref().ok().filter(|_| fate == Fate::In);
+            let is_full = self.draft.rows + sent.map_or(0, Event::row_count) > room
+                || self.draft.repeat_runs >= MOST_REPEAT_RUNS
+                || self.draft.items.len() >= QUEUED_WEIGHT;
+            if is_full && !is_first {
+                return Ok(Room::Full);
+            }
+            sent.into_iter().flat_map(Event::rows).for_each(&mut send);
+            let record = self.queues[place.partition].pop_below(u64::MAX).expect("it is the next");
+            self.draft.push(Item { place, source: Source::Queue(record), fate });
+        }
+        Ok(Room::Left)
+    }
+
+    fn judge(&self, place: Place, record: &Record, most: usize) -> Result<Fate, Stop> {
+        if self.settings.skipped.contains(place) {
+            return Ok(Fate::Skipped);
+        }
+        let event = record.event.as_ref();
+        let event = event.map_err(|cause| Stop::BadEvent { place, cause: cause.clone() })?;
+        let first = self.window.checksum_of(event.id);
+        match first.or_else(|| self.draft.ids.get(&event.id).copied()) {
+            Some(first) => Ok(Fate::Repeat { has_other_rows: first != event.checksum }),
+            None if event.row_count() > most => {
+                Err(Stop::TooLarge { place, rows: event.row_count(), most })
+            }
+            None => Ok(Fate::In),
+        }
+    }
+
+    /// Ends the taking. It adds the held events that may now be covered, and hands over their rows.
+    pub fn close(&mut self, most_rows: usize, mut send: impl FnMut(Row)) {
+        held::note_credits(&mut self.holds, self.draft.items.iter().filter_map(Item::sent));
+        self.has_news |= self.draft.rows > 0;
+        let is_trial = self.has_news && self.untried_batches + 1 >= TRIAL_PERIOD;
+        if is_trial {
+            self.has_news = false;
+            self.untried_batches = 0;
+        }
+        let due = self.holds.iter().filter(|(_, held)| held.waits_for.is_none());
+        let on_trial = self.holds.iter().filter(|(_, held)| is_trial && held.waits_for.is_some());
+        for (&place, held) in due.chain(on_trial) {
+            if self.draft.rows + held.event.row_count() <= most_rows {
+                held.event.rows().for_each(&mut send);
+                let fate = if held.waits_for.is_none() { Fate::In } else { Fate::OnTrial };
+                self.draft.push(Item { place, source: Source::Holds(held.event.clone()), fate });
+            } else {
+                self.has_news = true;
+            }
+        }
+    }
+
+    /// The closed batch's rows, in the order in which a rejection numbers them.
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.draft.items.iter().filter_map(Item::sent).flat_map(Event::rows)
+    }
+
+    /// The event that has one of those rows.
+    pub fn place_of(&self, row: u32) -> Option<Place> {
+        self.draft.find_row(row as usize).map(|(at, _)| self.draft.items[at].place)
+    }
+
+    /// The time of the batch's newest event, unless it has all that there was at `since` or later.
+    pub fn backlog_ms(&self, since: Duration) -> Option<i64> {
+        let has_more = |queue: &Queue| queue.front().is_some() || queue.was_at_end < Some(since);
+        self.draft.reached_ms.filter(|_| self.queues.iter().any(has_more))
+    }
+
+    /// The cut of the closed batch.
+    pub fn cut(&self) -> Result<(Cut, Note), Stop> {
+        let mut partitions = Vec::with_capacity(self.queues.len());
+        for (partition, (queue, last)) in self.queues.iter().zip(&self.cut.partitions).enumerate() {
+            let mut cut = PartitionCut {
+                from: last.to,
+                to: queue.taken_to(),
+                last: last.last,
+                ..Default::default()
+            };
+            assert!(cut.from <= cut.to, "a batch closes only once the last cut is reached");
+            for run in self.settings.skipped.of(partition).runs() {
+                cut.left_out.insert(run.start.max(cut.from)..run.end.min(cut.to));
+            }
+            partitions.push(cut);
+        }
+        for item in &self.draft.items {
+            let cut = &mut partitions[item.place.partition];
+            if let Source::Queue(record) = &item.source {
+                cut.last = Some(record.fingerprint());
+            }
+            match (&item.source, &item.fate) {
+                (Source::Queue(_), Fate::Held(_)) => cut.held.insert_one(item.place.offset),
+                (_, Fate::Repeat { .. }) => cut.left_out.insert_one(item.place.offset),
+                (Source::Holds(_), Fate::In | Fate::OnTrial) => {
+                    cut.released.insert_one(item.place.offset);
+                }
+                _ => {}
+            }
+        }
+        for (partition, (cut, last)) in partitions.iter_mut().zip(&self.cut.partitions).enumerate()
+        {
+            // By the last cut, and not by the holds, so that an event that was not found is not dropped.
+            for offset in last.held.iter() {
+                let place = Place { partition, offset };
+                if self.settings.skipped.contains(place) {
+                    continue;
+                } else if !self.holds.contains_key(&place) {
+                    return Err(Stop::Lost { partition, first: offset, last: offset });
+                } else if !cut.released.contains(offset) {
+                    cut.held.insert_one(offset);
+                }
+            }
+        }
+        let cut = Cut { topic: self.cut.topic.clone(), writer: self.settings.writer, partitions };
+        match Note::new(cut.encode()) {
+            Ok(note) => Ok((cut, note)),
+            Err(_too_long) => {
+                let held = Vec::from_iter(cut.held());
+                let place = held.first().copied().unwrap_or(Place { partition: 0, offset: 0 });
+                Err(Stop::TooManyHeld { place, count: held.len() })
+            }
+        }
+    }
+
+    /// Takes events out of the closed batch, since the entry of `row` would fall below zero.
+    pub fn overdrawn(&mut self, row: u32) {
+        let count = self.draft.items.len();
+        self.draft.items.retain(|item| item.fate != Fate::OnTrial);
+        if self.draft.items.len() < count {
+            return;
+        }
+        if let Some((at, entry)) = self.draft.find_row(row as usize) {
+            self.draft.hold_debits(entry, at);
+        }
+        self.draft.rejections += 1;
+        if self.draft.rejections > MOST_REJECTIONS {
+            self.give_back(count / 2);
+        }
+    }
+
+    /// Takes all but the first `kept` items out of the closed batch.
+    fn give_back(&mut self, kept: usize) {
+        for Item { place, source, fate } in self.draft.items.drain(kept..).rev() {
+            match (source, fate) {
+                (Source::Queue(record), _) => self.queues[place.partition].put_back(record),
+                (Source::Holds(_), Fate::Held(entry)) => {
+                    self.holds.entry(place).and_modify(|held| held.waits_for = Some(entry));
+                }
+                (Source::Holds(_), _) => {}
+            }
+        }
+    }
+
+    /// The closed batch was saved with `cut`.
+    pub fn saved(&mut self, cut: Cut, room: Room) -> Summary {
+        let mut summary = Summary::default();
+        for item in mem::take(&mut self.draft).items {
+            let place = item.place;
+            if item.fate == (Fate::Repeat { has_other_rows: true }) {
+                summary.reused_ids.push(place);
+            }
+            match (item.source, item.fate) {
+                (Source::Queue(Record { event: Ok(event), .. }), fate) => {
+                    self.window.remember(place, &event);
+                    if let Fate::Held(entry) = fate {
+                        self.holds
+                            .insert(place, Held { event, waits_for: Some(entry), batches: 0 });
+                    }
+                }
+                (Source::Queue(_), _) => {}
+                (Source::Holds(_), Fate::Held(entry)) => {
+                    self.holds.entry(place).and_modify(|held| held.waits_for = Some(entry));
+                }
+                (Source::Holds(_), _) => drop(self.holds.remove(&place)),
+            }
+        }
+        self.holds.values_mut().for_each(|held| held.batches += u64::from(room == Room::Left));
+        self.untried_batches += 1;
+        self.go_on_from(cut).expect("no queued record is below the cut that was made from them");
+        summary
+    }
+
+    /// Gives up the batch that is being made, and goes on from the ledger's last cut.
+    pub fn adopt(&mut self, cut: Cut) -> Result<Result<(), Unrelated>, Stop> {
+        self.give_back(0);
+        self.draft = Draft::default();
+        let earlier = |partition| self.cut.partitions.get(partition);
+        let was_passed = |place: Place| {
+            earlier(place.partition)
+                .is_some_and(|it| place.offset < it.to && !it.held.contains(place.offset))
+        };
+        let goes_back = |(partition, last): (usize, &PartitionCut)| {
+            cut.partitions.get(partition).map_or(0, |it| it.to) < last.to
+        };
+        if cut.held().any(was_passed) || self.cut.partitions.iter().enumerate().any(goes_back) {
+            return Ok(Err(Unrelated));
+        }
+        self.holds.retain(|place, held| {
+            // Another writer's rows may have covered it.
+            held.waits_for = None;
+            cut.partitions.get(place.partition).is_some_and(|it| it.held.contains(place.offset))
+        });
+        self.go_on_from(cut).map(Ok)
+    }
+
+    fn go_on_from(&mut self, cut: Cut) -> Result<(), Stop> {
+        self.cut = cut;
+        self.add_partitions(self.cut.partitions.len());
+        (0..self.queues.len()).try_for_each(|partition| self.absorb(partition))
+    }
+
+    /// The event that has been held for the most batches, and how many those are.
+    pub fn longest_held(&self) -> Option<(Place, u64)> {
+        let ages = self.holds.iter().rev().map(|(place, held)| (*place, held.batches));
+        ages.max_by_key(|(_, batches)| *batches)
+    }
+
+    pub fn held_count(&self) -> usize {
+        self.holds.len()
+    }
+
+    /// Fails once an event has been held for too long.
+    pub fn check_holds(&self) -> Result<(), Stop> {
+        match self.longest_held() {
+            Some((place, batches)) if batches > self.settings.most_held_batches => {
+                Err(Stop::NeverCovered { place })
+            }
+            _ => Ok(()),
+        }
+    }
+}

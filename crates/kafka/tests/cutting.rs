@@ -1,0 +1,419 @@
+//! Connectors' cores against a model of a topic and a ledger, through kills, races and late partitions.
+//!
+//! A failure prints its seed. `SEED=N` runs only that one, and `SEEDS=N` that many.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rootbook_exchange::{Row, Sign};
+use rootbook_kafka::cutting::{Cut, Cutter, Event, Record, Room, Settings, Stop};
+use serde_json::json;
+
+const UNIT: u128 = 10u128.pow(18);
+/// Each event credits an account named after it in this asset, so the books show how often it applied.
+const TRACE: &str = "TRACE";
+
+type Entry = (String, String);
+type Change = (Entry, i128);
+
+fn change(row: Row) -> Change {
+    let amount = (row.amount / UNIT) as i128;
+    let entry = (row.account.to_owned(), row.asset.to_string());
+    (entry, if row.sign == Sign::Minus { -amount } else { amount })
+}
+
+/// `None` is an offset that a transaction has used up.
+type Partition = Vec<Option<(i64, String)>>;
+
+#[derive(Default)]
+struct Ledger {
+    books: BTreeMap<Entry, i128>,
+    notes: Vec<Vec<u8>>,
+    batches: Vec<Vec<Change>>,
+    rejections: usize,
+}
+
+enum Answer {
+    Saved,
+    Overdraft(u32),
+    Taken,
+}
+
+impl Ledger {
+    fn last_cut(&self) -> Cut {
+        self.notes.last().map_or(Cut::start("t", &[]), |note| Cut::decode(note).unwrap())
+    }
+
+    fn submit(&mut self, after: usize, rows: Vec<Change>, note: &[u8], rng: &mut StdRng) -> Answer {
+        if after != self.notes.len() {
+            return Answer::Taken;
+        }
+        let mut books = self.books.clone();
+        rows.iter().for_each(|(entry, amount)| *books.entry(entry.clone()).or_default() += amount);
+        let overdrawn = Vec::from_iter(books.iter().filter(|(_, balance)| **balance < 0));
+        if let Some((entry, _)) = overdrawn.choose(rng) {
+            self.rejections += 1;
+            let row = rows.iter().position(|(other, amount)| other == *entry && *amount < 0);
+            return Answer::Overdraft(row.unwrap() as u32);
+        }
+        self.books = books;
+        self.notes.push(note.to_vec());
+        self.batches.push(rows);
+        Answer::Saved
+    }
+}
+
+struct Connector {
+    cutter: Cutter,
+    /// The next offset to read in each partition that it has begun.
+    positions: Vec<u64>,
+    after: usize,
+    sent: Vec<Change>,
+    room: Room,
+    closed: Option<Cut>,
+}
+
+struct World {
+    rng: StdRng,
+    topic: Vec<Partition>,
+    /// How much of each partition the brokers have so far.
+    ends: Vec<u64>,
+    ledger: Ledger,
+    settings: Settings,
+    most_rows: usize,
+    now: Duration,
+}
+
+impl World {
+    fn new(seed: u64, topic: Vec<Partition>, most_rows: usize) -> Self {
+        let skipped = Default::default();
+        Self {
+            rng: StdRng::seed_from_u64(seed),
+            ends: Vec::from_iter(topic.iter().map(|it| it.len() as u64)),
+            topic,
+            ledger: Ledger::default(),
+            settings: Settings { writer: 1, remembered: 1000, most_held_batches: 50, skipped },
+            most_rows,
+            now: Duration::ZERO,
+        }
+    }
+
+    fn start(&mut self) -> Result<Connector, Stop> {
+        let mut cutter = Cutter::new(self.settings.clone(), self.ledger.last_cut());
+        cutter.add_partitions(self.topic.len());
+        let mut positions = Vec::new();
+        for (partition, &end) in self.ends.iter().enumerate() {
+            positions.push(cutter.begin(partition, 0, end)?);
+            cutter.read_from(partition, positions[partition]);
+        }
+        let after = self.ledger.notes.len();
+        Ok(Connector { cutter, positions, after, sent: vec![], room: Room::Left, closed: None })
+    }
+
+    fn read(&mut self, it: &mut Connector, partition: usize, most: u64) -> Result<(), Stop> {
+        self.now += Duration::from_millis(15);
+        let from = it.positions[partition];
+        let to = self.ends[partition].min(from.saturating_add(most));
+        for offset in from..to {
+            if let Some((time_ms, text)) = &self.topic[partition][offset as usize] {
+                let record = Record::new(offset, *time_ms, i64::MAX, self.now, text.as_bytes());
+                it.cutter.read(partition, record)?;
+            }
+        }
+        it.positions[partition] = to;
+        it.cutter.reach(partition, to, (to == self.ends[partition]).then_some(self.now))
+    }
+
+    fn take(&mut self, it: &mut Connector) -> Result<(), Stop> {
+        if it.closed.is_none() {
+            it.room = it.cutter.take(self.most_rows, |row| it.sent.push(change(row)))?;
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, it: &mut Connector) -> Result<(), Stop> {
+        it.cutter.adopt(self.ledger.last_cut())?.expect("the ledger never goes back");
+        it.after = self.ledger.notes.len();
+        it.sent.clear();
+        it.closed = None;
+        Ok(())
+    }
+
+    /// Closes the batch, or has the ledger answer one attempt. Gives whether that was saved.
+    fn submit(&mut self, it: &mut Connector) -> Result<bool, Stop> {
+        let Some(cut) = it.closed.take() else {
+            if it.cutter.awaited(Duration::ZERO).is_none() {
+                it.cutter.close(self.most_rows, |row| it.sent.push(change(row)));
+                it.closed = Some(it.cutter.cut()?.0);
+            }
+            return Ok(false);
+        };
+        let rows = std::mem::take(&mut it.sent);
+        assert!(rows.len() <= self.most_rows && it.cutter.rows().map(change).eq(rows.clone()));
+        match self.ledger.submit(it.after, rows, &cut.encode(), &mut self.rng) {
+            Answer::Saved => {
+                it.cutter.saved(cut, it.room);
+                it.after += 1;
+                return Ok(true);
+            }
+            Answer::Overdraft(row) => {
+                it.cutter.overdrawn(row);
+                it.sent = it.cutter.rows().map(change).collect();
+                it.closed = Some(it.cutter.cut()?.0);
+            }
+            Answer::Taken => self.adopt(it)?,
+        }
+        Ok(false)
+    }
+
+    /// Reads all that there is, and saves one batch.
+    fn batch(&mut self, it: &mut Connector) -> Result<(), Stop> {
+        for _ in 0..40 {
+            for partition in (0..3).flat_map(|_| 0..it.positions.len()).collect::<Vec<_>>() {
+                self.read(it, partition, u64::MAX)?;
+            }
+            self.take(it)?;
+            if self.submit(it)? {
+                return it.cutter.check_holds();
+            }
+        }
+        panic!("no batch was saved");
+    }
+
+    fn applied(&self) -> Vec<&str> {
+        let traces = self.ledger.books.iter().filter(|((_, asset), _)| asset == TRACE);
+        traces.flat_map(|((id, _), &times)| vec![id.as_str(); times as usize]).collect()
+    }
+
+    /// Each batch must be whole events, and its note alone must give them again.
+    fn check_remaking(&self) {
+        for (note, saved) in self.ledger.notes.iter().zip(&self.ledger.batches) {
+            let mut remade = Vec::new();
+            for (cut, partition) in Cut::decode(note).unwrap().partitions.iter().zip(&self.topic) {
+                for offset in (cut.first_included()..cut.to).filter(|&it| cut.includes(it)) {
+                    if let Some((_, text)) = &partition[offset as usize] {
+                        remade.extend(Event::parse(text.as_bytes()).unwrap().rows().map(change));
+                    }
+                }
+            }
+            let mut saved = saved.clone();
+            saved.sort();
+            remade.sort();
+            assert_eq!(remade, saved);
+        }
+    }
+}
+
+fn event(id: &str, changes: &[(&str, i128)]) -> String {
+    let row = |account, asset, amount: i128| json!({ "account": account, "asset": asset, "change": amount.to_string() });
+    let rows = changes.iter().map(|&(account, amount)| row(account, "BTC", amount));
+    json!({ "id": id, "rows": Vec::from_iter(rows.chain([row(id, TRACE, 1)])) }).to_string()
+}
+
+/// Trades that often spend all that an account has, each on any partition, and the books after them.
+fn history(rng: &mut StdRng) -> (Vec<Partition>, BTreeMap<Entry, i128>) {
+    let accounts = Vec::from_iter((0..rng.random_range(2..12)).map(|n| format!("user-{n}")));
+    let mut topic = vec![Partition::new(); rng.random_range(1..=4)];
+    let mut books = BTreeMap::<Entry, i128>::new();
+    let mut sent = Vec::new();
+    let jitter_ms = *[0, 0, 10, 1000].choose(rng).unwrap();
+    for n in 0..rng.random_range(0..80) {
+        let [payer, payee] = [(); 2].map(|()| accounts.choose(rng).unwrap().as_str());
+        let has = books.get(&(payer.into(), "BTC".into())).copied().unwrap_or(0);
+        let amount = if rng.random() { has } else { rng.random_range(0..=has) };
+        let changes = match has {
+            0 => vec![(payee, rng.random_range(1..100))],
+            _ if rng.random_bool(0.1) => vec![(payer, -amount)],
+            _ => vec![(payer, -amount), (payee, amount)],
+        };
+        let id = format!("event-{n}");
+        sent.push(event(&id, &changes));
+        books.insert((id, TRACE.into()), 1);
+        for (account, amount) in changes {
+            *books.entry((account.into(), "BTC".into())).or_default() += amount;
+        }
+        let repeat = sent.choose(rng).filter(|_| rng.random_bool(0.15));
+        for text in sent.last().into_iter().chain(repeat) {
+            let at = rng.random_range(0..topic.len());
+            topic[at].push(Some((n + rng.random_range(0..=jitter_ms), text.clone())));
+            topic[at].extend(rng.random_bool(0.1).then_some(None));
+        }
+    }
+    (topic, books)
+}
+
+fn run(seed: u64) -> Result<World, Stop> {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (topic, books) = history(&mut rng);
+    let most_rows = *[60, 1000].choose(&mut rng).unwrap();
+    let mut world = World::new(seed, topic, most_rows);
+    let whole = std::mem::replace(&mut world.ends, vec![0; world.topic.len()]);
+    // Some partitions are far behind the others.
+    let paces = Vec::from_iter(whole.iter().map(|_| rng.random_range(0.1..1.0)));
+    let mut connectors = [world.start()?, world.start()?];
+    for _ in 0..rng.random_range(0..1500) {
+        let it = &mut connectors[usize::from(rng.random_bool(0.3))];
+        let partition = rng.random_range(0..whole.len());
+        match rng.random_range(0..100) {
+            0..15 if rng.random_bool(paces[partition]) => {
+                world.ends[partition] = whole[partition].min(world.ends[partition] + 1);
+            }
+            15..55 => world.read(it, partition, rng.random_range(0..20))?,
+            55..75 => world.take(it)?,
+            75..96 => drop(world.submit(it)?),
+            // It has given up, or has not heard that its batch was saved.
+            96..98 => world.adopt(it)?,
+            98.. => *it = world.start()?,
+            _ => {}
+        }
+    }
+    world.ends = whole;
+    connectors.shuffle(&mut rng);
+    let [it, _] = &mut connectors;
+    for _ in 0..30 {
+        world.batch(it)?;
+    }
+    assert_eq!(world.ledger.books, books);
+    assert_eq!(world.ledger.last_cut().held().count(), 0);
+    world.check_remaking();
+    Ok(world)
+}
+
+#[test]
+fn every_event_applies_once_and_every_batch_can_be_made_again() {
+    let number = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().unwrap());
+    let seeds = number("SEED").map_or(0..number("SEEDS").unwrap_or(600), |seed| seed..seed + 1);
+    let mut seen = BTreeSet::new();
+    for seed in seeds.clone() {
+        let ran = std::panic::catch_unwind(|| run(seed).unwrap());
+        let world = ran.unwrap_or_else(|_| panic!("SEED={seed}"));
+        for cut in world.ledger.notes.iter().flat_map(|it| Cut::decode(it).unwrap().partitions) {
+            let sets = [("held", cut.held), ("released", cut.released), ("repeat", cut.left_out)];
+            seen.extend(
+                sets.iter().filter(|(_, set)| !set.runs().is_empty()).map(|(name, _)| *name),
+            );
+        }
+    }
+    assert!(seen.len() == 3 || seeds.count() == 1, "{seen:?}");
+}
+
+fn partition(events: impl IntoIterator<Item = (i64, String)>) -> Partition {
+    events.into_iter().map(Some).collect()
+}
+
+#[test]
+fn a_backlog_is_cut_in_the_order_of_its_times_and_so_is_never_rejected() {
+    let leg = |n: i64| {
+        let (from, to) = (format!("leg-{n}"), format!("leg-{}", n + 1));
+        (n, event(&format!("e{n}"), &[(&*to, 1), (&*from, -1)][..if n == 0 { 1 } else { 2 }]))
+    };
+    let topic = (0..3).map(|first| partition((first..90).step_by(3).map(leg))).collect();
+    let mut world = World::new(0, topic, 12);
+    let mut it = world.start().unwrap();
+    // One partition is read to its end before the others have given anything.
+    world.read(&mut it, 2, u64::MAX).unwrap();
+    world.take(&mut it).unwrap();
+    (0..23).for_each(|_| world.batch(&mut it).unwrap());
+    assert_eq!((world.applied().len(), world.ledger.rejections), (90, 0));
+}
+
+#[test]
+fn a_debit_that_is_never_covered_holds_up_no_other_until_it_stops_the_connector() {
+    let events = [("in", 10), ("small", -3), ("wrong", -1000), ("later", -4)];
+    let events = events.map(|(id, amount)| (0, event(id, &[("kim", amount)])));
+    let mut world = World::new(0, vec![partition(events)], 100);
+    let mut it = world.start().unwrap();
+    (0..50).for_each(|_| world.batch(&mut it).unwrap());
+    assert_eq!(world.applied(), ["in", "later", "small"]);
+    assert!(world.ledger.rejections <= 2, "an idle topic is not tried again");
+    let stop = world.batch(&mut it).unwrap_err().to_string();
+    assert!(stop.starts_with("partition 0, offset 2: ") && stop.contains("--skip 0:2"), "{stop}");
+
+    world.settings.skipped = "0:2".parse().unwrap();
+    let mut it = world.start().unwrap();
+    world.batch(&mut it).unwrap();
+    assert_eq!(world.ledger.last_cut().held().count(), 0);
+    world.check_remaking();
+}
+
+#[test]
+fn hundreds_of_early_debits_delay_no_batch_for_long_and_all_apply_once_their_credits_come() {
+    let side = |name: &str, amount| {
+        partition(
+            (0..300).map(|n| (0, event(&format!("{name}-{n}"), &[(&format!("u{n}"), amount)]))),
+        )
+    };
+    let mut world = World::new(0, vec![side("debit", -1), side("credit", 1)], 10_000);
+    world.ends[1] = 0;
+    let mut it = world.start().unwrap();
+    (0..5).for_each(|_| world.batch(&mut it).unwrap());
+    assert!(world.applied().is_empty());
+    world.ends[1] = 300;
+    world.batch(&mut it).unwrap();
+    assert_eq!(world.applied().len(), 600);
+}
+
+#[test]
+fn a_bad_event_stops_it_once_all_before_it_are_saved_and_can_be_skipped() {
+    let deposit = |id: &str| (0, event(id, &[("kim", 1)]));
+    let too_large = event("large", &[("kim", 1); 10]);
+    for (bad, cause) in [("{", "not JSON"), (&too_large, "11 rows")] {
+        let events = [deposit("before"), (0, bad.to_owned()), deposit("after")];
+        let mut world = World::new(0, vec![vec![], partition(events)], 10);
+        let mut it = world.start().unwrap();
+        world.batch(&mut it).unwrap();
+        let stop = world.batch(&mut it).unwrap_err().to_string();
+        assert!(stop.starts_with("partition 1, offset 1: ") && stop.contains(cause), "{stop}");
+        assert_eq!(world.applied(), ["before"]);
+
+        world.settings.skipped = "1:1".parse().unwrap();
+        let mut it = world.start().unwrap();
+        world.batch(&mut it).unwrap();
+        assert_eq!(world.applied(), ["after", "before"]);
+        world.check_remaking();
+    }
+}
+
+#[test]
+fn an_id_is_known_for_just_its_window_whether_or_not_the_connector_is_new() {
+    for (others, times) in [(4, 1), (5, 2)] {
+        for is_new in [false, true] {
+            let ids = ["x".to_owned()].into_iter().chain((0..others).map(|n| n.to_string()));
+            let first = partition(ids.map(|id| (0, event(&id, &[]))));
+            let mut world = World::new(0, vec![first, partition([(1, event("x", &[]))])], 100);
+            world.settings.remembered = 5;
+            world.ends[1] = 0;
+            let mut it = world.start().unwrap();
+            world.batch(&mut it).unwrap();
+            world.ends[1] = 1;
+            let mut it = if is_new { world.start().unwrap() } else { it };
+            world.batch(&mut it).unwrap();
+            assert_eq!(world.applied().iter().filter(|id| **id == "x").count(), times);
+        }
+    }
+}
+
+#[test]
+fn a_topic_that_has_lost_or_replaced_events_stops_it() {
+    let events = |name: &str| partition((0..5).map(|n| (0, event(&format!("{name}{n}"), &[]))));
+    let mut world = World::new(0, vec![events("old")], 100);
+    world.ends = vec![3];
+    let mut it = world.start().unwrap();
+    world.batch(&mut it).unwrap();
+    let begin = |skipped: &str, first, end| {
+        let settings = Settings { skipped: skipped.parse().unwrap(), ..world.settings.clone() };
+        Cutter::new(settings, world.ledger.last_cut()).begin(0, first, end)
+    };
+    assert_eq!(begin("9:0", 3, 5), Ok(3));
+    assert_eq!(begin("0:3", 5, 5), Err(Stop::Lost { partition: 0, first: 3, last: 4 }));
+    assert_eq!(begin("0:3-4", 5, 5), Ok(5));
+    assert_eq!(begin("9:0", 0, 2), Err(Stop::Rewritten { partition: 0, to: 3 }));
+
+    world.topic = vec![events("new")];
+    world.ends = vec![5];
+    let mut it = world.start().unwrap();
+    assert_eq!(world.batch(&mut it), Err(Stop::Rewritten { partition: 0, to: 3 }));
+}

@@ -1,0 +1,386 @@
+//! A topic's events reach the ledger once each and whole, whatever is killed.
+
+mod broker;
+mod security;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use krafka::admin::NewTopic;
+use krafka::{Kafka, Record};
+use rootbook_exchange::{Exchange, LastNote};
+use rootbook_kafka::Cut;
+use rootbook_protocol::BatchId;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use self::broker::{Broker, TOPIC};
+use crate::shell::{BOOKS, Running, Shell, eventually, send};
+
+const ALONE: &str = "--ledgers 1 --provers 0 --relays 0 --auditors 0";
+
+/// Changes to balances in an asset that the first books lack.
+fn event(id: &str, changes: &[(&str, i64)]) -> String {
+    let row = |(account, change): &(_, i64)| json!({ "account": account, "asset": "X", "change": change.to_string() });
+    json!({ "id": id, "rows": Vec::from_iter(changes.iter().map(row)) }).to_string()
+}
+
+fn connector(broker: &Broker, flags: &str) -> String {
+    format!("kafka -c c --brokers {} --topic {TOPIC} --json {flags}", broker.address)
+}
+
+fn root_with(shell: &Shell, balances: &[(&str, i64)]) -> Value {
+    let rows = balances
+        .iter()
+        .map(|(account, balance)| format!("\"{}\",X,{balance}\n", account.replace('"', "\"\"")));
+    let books = format!("{BOOKS}{}", String::from_iter(rows));
+    shell.pipe(&books, "root - --secret-file secret --json").json(0)["root"].clone()
+}
+
+/// Until the ledger has just these, and then through two more batches.
+#[track_caller]
+fn expect_balances(shell: &Shell, balances: &[(&str, i64)]) {
+    let root = root_with(shell, balances);
+    let mut first = None;
+    eventually(&format!("the ledger has {balances:?}"), || {
+        let status = shell.run("status -c c --json").json(0);
+        assert!(first.is_none() || status["root"] == root || status["root"].is_null());
+        let batch = status["batch"].as_u64().filter(|_| status["root"] == root);
+        first = first.or(batch);
+        batch.is_some() && batch >= first.map(|first| first + 2)
+    });
+}
+
+/// The connector must end with these words, and leave the ledger with these balances.
+#[track_caller]
+fn expect_stop(shell: &Shell, line: &str, words: &[&str], balances: &[(&str, i64)]) {
+    let running = shell.start_with_errors(line);
+    let error = (0..100).map(|_| running.next_line()).find(|line| line.starts_with("{\"error\""));
+    let error = error.expect("it stops");
+    assert!(words.iter().all(|word| error.contains(word)), "{error}");
+    assert_eq!(running.wait(), Some(1));
+    assert_eq!(shell.run("status -c c --json").json(0)["root"], root_with(shell, balances));
+}
+
+fn await_words(running: &Running, words: &str) {
+    assert!((0..200).any(|_| running.next_line().contains(words)), "it never said {words}");
+}
+
+/// Gives the names of the files.
+fn remake(shell: &Shell, broker: &Broker, first: u64) -> Vec<String> {
+    let lines = shell.run(&connector(broker, &format!("--remake {first}"))).succeeds();
+    let file =
+        |line| serde_json::from_str::<Value>(line).unwrap()["file"].as_str().unwrap().to_owned();
+    lines.lines().map(file).collect()
+}
+
+fn last_note(shell: &Shell, broker: &Broker) -> Vec<u8> {
+    let exchange = Exchange::open(shell.path("c")).unwrap();
+    match broker.runtime.block_on(exchange.last_note()).unwrap().note {
+        LastNote::Saved(saved) => saved.note.as_bytes().to_vec(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn an_early_debit_waits_a_repeat_is_dropped_and_the_result_has_a_receipt() {
+    let broker = Broker::real(3);
+    let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 1");
+    let _up = shell.up();
+    let deposit = event("deposit", &[("kim", 5)]);
+    broker.send(0, &event("trade", &[("kim", -2), ("lee", 2)]));
+    broker.send(0, &event("other", &[("max", 1)]));
+    let running = shell.start_with_errors(&connector(&broker, ""));
+    expect_balances(&shell, &[("max", 1)]);
+    let line =
+        (0..).find_map(|_| serde_json::from_str::<Value>(&running.next_line()).ok()).unwrap();
+    assert!(line["outcome"] == "saved" && line["id"] == 1 && line["batch"] == 1, "{line}");
+    await_words(&running, "partition 0, offset 0: held back");
+    drop(running);
+
+    let running = shell.start_with_errors(&connector(&broker, ""));
+    broker.send(1, &deposit);
+    broker.send(2, &deposit);
+    expect_balances(&shell, &[("kim", 3), ("lee", 2), ("max", 1)]);
+    broker.send(2, &event("other", &[("max", 100)]));
+    await_words(&running, "partition 2, offset 1: dropped");
+    shell.submit(BatchId(1000), "by-hand,X,7").json(0);
+    broker.send(1, &event("last", &[("by-hand", -1)]));
+    expect_balances(&shell, &[("kim", 3), ("lee", 2), ("max", 1), ("by-hand", 6)]);
+    shell.write("receipt.json", shell.run("prove -c c kim X").succeeds());
+    assert_eq!(
+        shell.run("verify receipt.json --trust c/trust.json --json").json(0)["balance"],
+        "3"
+    );
+    assert_eq!(running.stop(Signal::TERM), Some(0));
+}
+
+/// Passes a coin along, so that each event overdraws without the one before. Gives the balances.
+fn trade_until(broker: &Broker, partitions: u64, is_done: &AtomicBool) -> BTreeMap<String, i64> {
+    let mut sent = vec![event("first", &[("holder-0", 1)])];
+    broker.send(0, &sent[0]);
+    while !is_done.load(Relaxed) {
+        let n = sent.len();
+        let (from, to) = (format!("holder-{}", n - 1), format!("holder-{n}"));
+        sent.push(event(&n.to_string(), &[(&from, -1), ("count", 1), (&to, 1)]));
+        let partition = |salt: usize| ((n * n / 7 + salt) as u64 % partitions) as i32;
+        broker.send(partition(0), &sent[n]);
+        if n.is_multiple_of(5) {
+            broker.send(partition(1), &sent[n / 2]);
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let last = sent.len() - 1;
+    [(format!("holder-{last}"), 1), ("count".into(), last as i64)].into()
+}
+
+/// Runs `faults` under trades, and then checks the books.
+fn under_trades<T>(shell: &Shell, broker: &Broker, faults: impl FnOnce() -> T) {
+    struct Done<'a>(&'a AtomicBool);
+    impl Drop for Done<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let is_done = AtomicBool::new(false);
+    let (balances, _still_running) = std::thread::scope(|scope| {
+        let trading = scope.spawn(|| trade_until(broker, 3, &is_done));
+        let done = Done(&is_done);
+        let running = faults();
+        drop(done);
+        (trading.join().unwrap(), running)
+    });
+    let balances = balances.iter().map(|(account, balance)| (account.as_str(), *balance));
+    expect_balances(shell, &Vec::from_iter(balances));
+}
+
+fn await_batches(shell: &Shell, count: u64) {
+    let batch = || shell.run("status -c c --json").json(0)["batch"].as_u64();
+    let mut first = None;
+    eventually("more batches are saved", || {
+        let batch = batch();
+        first = first.or(batch);
+        batch.is_some() && batch >= first.map(|first| first + count)
+    });
+}
+
+#[test]
+fn two_connectors_apply_each_event_once_through_kills_pauses_and_failovers() {
+    let broker = Broker::real(3);
+    let shell = Shell::with_cluster("--provers 0 --relays 0 --auditors 0");
+    let node = |at: usize| shell.start(&format!("node c/ledger-{}", at + 1));
+    let mut nodes = [0, 1, 2].map(node);
+    let start = || shell.start(&connector(&broker, ""));
+    under_trades(&shell, &broker, || {
+        let mut connectors = [start(), start()];
+        for round in 0..4 {
+            await_batches(&shell, 2);
+            // Whichever of the two is at work, the other must take over, and the first wakes up late.
+            connectors[round % 2].signal(Signal::STOP);
+            await_batches(&shell, 2);
+            connectors[round % 2].signal(Signal::CONT);
+            let status = shell.run("status -c c --json").json(0);
+            let mut all = status["nodes"].as_array().unwrap().iter();
+            let leader = all.position(|node| node["leader"] == true).unwrap_or(0);
+            nodes[leader].signal(Signal::KILL);
+            await_batches(&shell, 1);
+            nodes[leader] = node(leader);
+            connectors[1 - round % 2] = start();
+            shell.wait_for_node(&format!("ledger-{}", leader + 1), "ready", None);
+        }
+        connectors
+    });
+}
+
+#[test]
+fn no_batch_closes_while_the_broker_is_silent_and_all_come_after() {
+    let broker = Broker::real(2);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let running = shell.start_with_errors(&connector(&broker, ""));
+    broker.send(0, &event("1", &[("kim", 1)]));
+    expect_balances(&shell, &[("kim", 1)]);
+    send(broker.process(), Signal::STOP);
+    await_words(&running, "no batch closes until partition");
+    send(broker.process(), Signal::CONT);
+    broker.send(1, &event("2", &[("kim", 1)]));
+    expect_balances(&shell, &[("kim", 2)]);
+}
+
+#[test]
+fn each_stop_names_its_event_and_a_way_on_that_works() {
+    let broker = Broker::real(2);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let line = |flags: &str| connector(&broker, flags);
+    broker.send(1, &event("1", &[("kim", 1)]));
+    broker.send(1, &event("2", &[("kim", 1)]).replace("\"X\"", "\"a b\""));
+    broker.send(1, &event("3", &[("kim", -5)]));
+    broker.send(1, &event("4", &[("lee", 1)]));
+    expect_stop(&shell, &line(""), &["partition 1, offset 1: row 1", "--skip 1:1"], &[("kim", 1)]);
+    assert!(shell.run("status -c c --json").succeeds().contains("partition 1, offset 1"));
+    let words = ["partition 1, offset 2: it would overdraw", "--skip 1:2"];
+    expect_stop(&shell, &line("--skip 1:1 --hold-for 1s"), &words, &[("kim", 1), ("lee", 1)]);
+    let largest = event("5", &[("lee", 7)]).replace('7', "340282366920938463463");
+    broker.send(0, &largest);
+    let words = ["partition 0, offset 0: overflow", "--skip 0:0"];
+    expect_stop(&shell, &line("--skip 1:2"), &words, &[("kim", 1), ("lee", 1)]);
+    let _running = shell.start(&line("--skip 1:2,0:0"));
+    broker.send(0, &event("6", &[("kim", 1)]));
+    expect_balances(&shell, &[("kim", 2), ("lee", 1)]);
+}
+
+#[test]
+fn it_guesses_no_offsets_and_takes_no_topic_that_could_lose_events() {
+    let broker = Broker::real(2);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    broker.send(0, &event("1", &[("kim", 1)]));
+    broker.send(0, &event("2", &[("kim", 10)]));
+    shell.submit(BatchId(5), "kim,X,1").json(0);
+    let line = |flags: &str| connector(&broker, flags);
+    expect_stop(&shell, &line(""), &["and no offsets", "--after 5"], &[("kim", 1)]);
+    expect_stop(&shell, &line("--after 4"), &["the last saved id is 5"], &[("kim", 1)]);
+    for _same_flags_again in 0..2 {
+        let _running = shell.start(&line("--after 5 --from 0:1,1:0"));
+        broker.send(1, &event("1", &[("kim", 1)]));
+        expect_balances(&shell, &[("kim", 11)]);
+    }
+    broker.create(NewTopic::new("other", 1, 1).unwrap());
+    broker
+        .create(NewTopic::new("compacted", 1, 1).unwrap().with_config("cleanup.policy", "compact"));
+    for (topic, words) in [
+        ("other", "follows the topic trades"),
+        ("compacted", "is compacted"),
+        ("typo", "topic typo"),
+    ] {
+        expect_stop(&shell, &line("").replace(TOPIC, topic), &[words], &[("kim", 11)]);
+    }
+}
+
+#[test]
+fn aborted_events_are_left_out_through_moved_leaders_and_new_partitions() {
+    let broker = Broker::mock(3);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let mock = broker.control();
+    let in_transactions = async {
+        let producer = broker.kafka.producer().build_transactional("engine").await.unwrap();
+        for (id, commits) in [("aborted", false), ("in", true), ("in", false), ("aborted", true)] {
+            producer.begin().unwrap();
+            let change = if commits { 1 } else { 100 } * if id == "in" { 1 } else { -1 };
+            let record = Record::new(TOPIC, event(id, &[("kim", change)])).partition(1);
+            let _where_it_went = producer.send(record).await.unwrap();
+            if commits { producer.commit().await } else { producer.abort().await }.unwrap();
+        }
+    };
+    under_trades(&shell, &broker, || {
+        let running = shell.start(&connector(&broker, ""));
+        await_batches(&shell, 1);
+        broker.runtime.block_on(in_transactions);
+        for node in 0..3 {
+            (0..3).for_each(|partition| assert!(mock.set_leader(TOPIC, partition, (node + 1) % 3)));
+            mock.crash(node);
+            await_batches(&shell, 2);
+            mock.restart(node);
+        }
+        mock.add_partitions(TOPIC, 4);
+        eventually("the new partition is read", || {
+            Cut::decode(&last_note(&shell, &broker)).unwrap().partitions.len() == 4
+        });
+        broker.send(0, &event("before the new partition", &[("lee", 1)]));
+        let producer = broker.runtime.block_on(async {
+            Kafka::builder(&broker.address).connect().await?.producer().build().await
+        });
+        let record = Record::new(TOPIC, event("in it", &[("lee", -1)])).partition(3);
+        let _where_it_went = broker.runtime.block_on(producer.unwrap().send(record)).unwrap();
+        running
+    });
+}
+
+/// Tansu skips the rest of a producer's batch if it is asked for an offset within that.
+#[test]
+fn a_new_connector_and_a_remade_batch_may_start_within_a_producers_batch() {
+    let broker = Broker::real(1);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let mut events = Vec::from_iter((0..9).map(|n| event(&n.to_string(), &[("k\"m", 1 << n)])));
+    events[4] = "bad".into();
+    events[7] = events[6].clone();
+    events.push("bad".into());
+    broker.send_together(0, &events);
+    expect_stop(&shell, &connector(&broker, ""), &["offset 4"], &[("k\"m", 15)]);
+    let line = connector(&broker, "--remember 1 --skip 0:4");
+    expect_stop(&shell, &line, &["offset 9"], &[("k\"m", 15 + 32 + 64 + 256)]);
+
+    let files = remake(&shell, &broker, 1);
+    let row =
+        |change| format!("{}\n", json!({ "account": "k\"m", "asset": "X", "change": change }));
+    assert_eq!(shell.read(files.last().unwrap()), ["32", "64", "256"].map(row).concat());
+}
+
+#[test]
+fn after_every_disk_is_lost_the_topic_gives_the_unstored_batches_and_no_event_applies_twice() {
+    let broker = Broker::real(3);
+    let shell = Shell::with_cluster(ALONE);
+    let node = shell.start("node c/ledger-1");
+    under_trades(&shell, &broker, || {
+        broker.send(1, &event("early", &[("kim", -1)]));
+        let running = shell.start(&connector(&broker, ""));
+        await_batches(&shell, 4);
+        drop(running);
+        node.stop(Signal::KILL);
+        std::fs::remove_dir_all(shell.path("c/ledger-1/data")).unwrap();
+        std::fs::remove_dir_all(shell.path("c/store/recent/batches")).unwrap();
+        shell.run("restore -c c").fails_with("the delta of batch 1");
+
+        let files = remake(&shell, &broker, 1);
+        shell.run(&format!("restore -c c --batch {}", files.join(" --batch "))).succeeds();
+        let running = [shell.start("node c/ledger-1"), shell.start(&connector(&broker, ""))];
+        await_batches(&shell, 2);
+        assert!(
+            Cut::decode(&last_note(&shell, &broker)).unwrap().held().any(|it| it.partition == 1)
+        );
+        broker.send(2, &event("late", &[("kim", 1)]));
+        running
+    });
+}
+
+#[test]
+fn a_topic_that_has_lost_unread_events_or_was_made_anew_stops_it() {
+    let broker = Broker::mock(1);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let mock = broker.control();
+    let line = |flags: &str| connector(&broker, flags);
+    let deposit = |n: i64| broker.send(0, &event(&n.to_string(), &[("kim", n)]));
+    let running = shell.start(&line(""));
+    deposit(1);
+    expect_balances(&shell, &[("kim", 1)]);
+    drop(running);
+    [10, 100, 1000].into_iter().for_each(deposit);
+    mock.with_state(|state| {
+        state.topics.get_mut(TOPIC).unwrap().partitions[0].log_start_offset = 3
+    });
+    expect_stop(&shell, &line(""), &["lost offsets 1 to 2", "--skip 0:1-2"], &[("kim", 1)]);
+    let running = shell.start_with_errors(&line("--skip 0:1-2"));
+    expect_balances(&shell, &[("kim", 1001)]);
+
+    running.signal(Signal::STOP);
+    assert!(mock.delete_topic(TOPIC) && mock.create_topic(TOPIC, 1));
+    let producer = broker.runtime.block_on(async {
+        Kafka::builder(&broker.address).connect().await?.producer().build().await
+    });
+    let producer = producer.unwrap();
+    for n in 0..6 {
+        let record = Record::new(TOPIC, event(&format!("new-{n}"), &[("lee", 1)]));
+        let _where_it_went = broker.runtime.block_on(producer.send(record)).unwrap();
+    }
+    running.signal(Signal::CONT);
+    await_words(&running, "partition 0 no longer has the events");
+    assert_eq!(running.wait(), Some(1));
+    let id = shell.run("status -c c --json").json(0)["id"].clone();
+    let _running = shell.start(&line(&format!("--after {id}")));
+    expect_balances(&shell, &[("kim", 1001), ("lee", 6)]);
+}

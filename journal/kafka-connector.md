@@ -1,0 +1,57 @@
+# The Kafka connector
+
+**Problem.** The obvious consumer credited a deposit twice after a restart, split a trade over two roots, and stopped at a debit whose credit was on another partition.
+
+## Where the offsets live
+
+| Option | Why not |
+|---|---|
+| A consumer group's commits | They are a second agreement, so a kill between the two repeats or loses a batch. |
+| An entry in the tree | It would change roots, and auditors would replay it. |
+| **A note that is saved and anchored with the batch** | Chosen. |
+
+So there is no group, no rebalance and no lease. Each batch names the id that it follows, and the ledger takes one of two. The loser reads the winner's note and stands by. It goes on reading the topic, so its ids are warm, and takes over after 2.5 s with no noted batch. An idle connector saves empty batches, and one that cannot hear a partition saves none.
+
+Batches are not pipelined: an overdraft must be mended before the next batch can be cut.
+
+## What a note says
+
+Which of two events with one id counts depends on timing. My first plan made the merge and the window deterministic, so that a batch could be worked out again from offsets alone. It is simpler to write the decisions down: a note lists the offsets left out, held and released. Making a batch again is then a filter, which needs no earlier note and no setting.
+
+An id is known while its event is among a partition's last 250,000 offsets. That follows from the topic and the last note alone. A window in time would rest on producers' clocks, and one in all events on the order of the merge.
+
+## Debits before their credits
+
+The connector knows no balances. Two things stand in for them.
+
+1. **Partitions are merged by time,** and an event waits until every other partition has a later one, or was seen to end 20 ms after it came. A backlog is then cut where the exchange's own books once stood.
+2. **The ledger's rejection names an overdrawn entry.** Its largest debit is held back, then two, then four. A held event is tried again when its entry gets a credit. All are tried together every fourth batch, since they may wait for each other.
+
+Each overdrawn entry costs one rejection. After eight, each further one halves the batch, so that roots keep coming. **This is the design's limit:** with a partition that stays far behind, progress can fall to a few events a batch until its credits fit in the same batch as their debits. A rejection that listed every overdrawn entry would remove it.
+
+Holding every debit that is not provably covered needs no rejection, but would hold nearly all real traffic.
+
+## The library
+
+| Crate | Found |
+|---|---|
+| `rdkafka` | It builds librdkafka, which is C. |
+| `rskafka` 0.6.0 | It never looks at a fetch's aborted transactions, so it would credit them. |
+| `kafka-protocol` 0.19 | Only the messages. Connections, SASL and leader changes would be ours. |
+| **`krafka` 0.28.1** | Chosen. It reads only committed records, and has TLS, SASL and all four codecs with no C of its own. It is young, and changes often, so its version is pinned and only `topic.rs` uses it. |
+
+## What the real broker showed
+
+Tests run on Tansu 0.6.0, and on the library's mock for transactions, moved leaders, lost offsets and SASL PLAIN, behind TLS. **Apache Kafka itself, SCRAM and client certificates have not been run.** Tansu has none of those.
+
+All tests passed with one record in each of the producer's batches. Real batches showed two faults of Tansu's, and the first would have lost events in silence:
+
+- A fetch from the middle of a batch skips the rest of it, which looks like a transaction's gap. The connector now steps back until it sees a record that is not beyond the one it wants.
+- Its listed end counts one record of the last batch, so a standby took the topic for cut short. The end now comes from a fetch.
+
+## Next
+
+1. Flows: an event cannot state one yet. A rejection by a limit ends the connector with the batch's offsets, and should wait for an approval of that very cut.
+2. Have a rejection list all overdrawn entries.
+3. Run it against Apache Kafka.
+4. Metrics: lag, held events and repeats.
