@@ -1,0 +1,20 @@
+package rootbook;
+
+import java.util.OptionalInt;
+
+/** What became of a batch. */
+public sealed interface Outcome {
+  /** Its root, in hex, is published. {@code batch} is the ledger's number for it. */
+  record Saved(long batch, String root) implements Outcome {}
+
+  /**
+   * Nothing changed, and nothing that this submit sent can ever apply.
+   *
+   * @param code such as {@code overdraft}, of those in clients/README.md
+   * @param row the row at fault, if one is, by the order in which rows were added, from 0
+   */
+  record Rejected(String code, OptionalInt row) implements Outcome {}
+
+  /** It may be saved yet. Submit the same rows again, or ask for its outcome. */
+  record Unknown(String cause) implements Outcome {}
+}
