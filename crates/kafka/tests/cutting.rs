@@ -320,6 +320,19 @@ fn a_backlog_is_cut_in_the_order_of_its_times_and_so_is_never_rejected() {
     assert_eq!((world.applied().len(), world.ledger.rejections), (90, 0));
 }
 
+/// On a busy topic some event always waits, and a producer's slow clock then dated every batch.
+#[test]
+fn only_a_batch_that_leaves_old_arrivals_behind_is_dated_by_its_events() {
+    let events = partition((0..3).map(|n| (n, event(&n.to_string(), &[]))));
+    let mut world = World::new(0, vec![events], 2);
+    let mut it = world.start().unwrap();
+    world.read(&mut it, 0, u64::MAX).unwrap();
+    world.take(&mut it).unwrap();
+    let read_at = world.now;
+    world.read(&mut it, 0, u64::MAX).unwrap();
+    assert_eq!([read_at, world.now].map(|since| it.cutter.backlog_ms(since)), [None, Some(1)]);
+}
+
 #[test]
 fn a_debit_that_is_never_covered_holds_up_no_other_until_it_stops_the_connector() {
     let events = [("in", 10), ("small", -3), ("wrong", -1000), ("later", -4)];

@@ -273,10 +273,13 @@ impl Cutter {
         self.draft.find_row(row as usize).map(|(at, _)| self.draft.items[at].place)
     }
 
-    /// The time of the batch's newest event, unless it has all that there was at `since` or later.
+    /// The time of the batch's newest event, if one that came before `since` still waits or is unread.
+    /// Only our own stopwatch says so, since a producer's clock may be far behind.
     pub fn backlog_ms(&self, since: Duration) -> Option<i64> {
-        let has_more = |queue: &Queue| queue.front().is_some() || queue.was_at_end < Some(since);
-        self.draft.reached_ms.filter(|_| self.queues.iter().any(has_more))
+        let is_behind = |queue: &Queue| {
+            queue.front().is_some_and(|it| it.arrived < since) || queue.was_at_end < Some(since)
+        };
+        self.draft.reached_ms.filter(|_| self.queues.iter().any(is_behind))
     }
 
     /// The cut of the closed batch.
