@@ -49,6 +49,20 @@ All tests passed with one record in each of the producer's batches. Real batches
 - A fetch from the middle of a batch skips the rest of it, which looks like a transaction's gap. The connector now steps back until it sees a record that is not beyond the one it wants.
 - Its listed end counts one record of the last batch, so a standby took the topic for cut short. The end now comes from a fetch.
 
+## Speed
+
+`bench/kafka/rate.py --backlog 1000000 --rate 125000 --seconds 8`, three runs of a release build on a quiet machine of 32 cores. It has one ledger node with a million entries, and Tansu with six partitions. Each event is a trade of four changes, and the books are checked by their root.
+
+| What | Runs |
+|---|---|
+| A backlog of 4 million changes, from the connector's start | 695,000, 823,000 and 756,000 changes a second |
+| The connector's CPU for a change | 1.1 to 1.4 µs |
+| Its memory, with a million ids | 437 to 462 MiB |
+| Live, as fast as the producer went | 484,000 to 489,000 a second, with the last root 0.3 to 0.4 s after the last event |
+| From a kill to the standby's first root | 2.6 to 2.8 s |
+
+The ledger was on the same machine. Since batches are not pipelined, a far ledger lowers the most that it can carry: each 100,000 rows cost a ticket and a commit in turn.
+
 ## Next
 
 1. Flows: an event cannot state one yet. A rejection by a limit ends the connector with the batch's offsets, and should wait for an approval of that very cut.

@@ -31,7 +31,8 @@ CPU µs for a change of a trade, over the bare trigger's in the same round:
 | No procedure call, no trigger on inserts, a plain regular expression, and `entries` as one `select` | 73 to 84 |
 | Also: an update that keeps its entry takes one `select` and a plain insert; formats are set only if `entries` can print a date, time or money; the limit is read only at a ninth change | 28 to 43 |
 
-Throughput was 74, 64, 86 and 69% of the bare trigger's in four rounds, where it had been 47, 42, 47 and 53%. So the aim is just missed, and a bulk update costs twice the bare trigger's.
+Throughput was 74, 64, 86 and 69% of the bare trigger's in four rounds, where it had been 47, 42, 47 and 53%. So on those four busy cores the aim is just missed, and a bulk update costs twice the bare trigger's.
+On a quiet machine of 32 cores, with 16 clients, it was 88, 90 and 80%: 30,400 to 39,800 changes a second. There even the plain table made only 45,100 to 51,300, so 100,000 a second has not been shown.
 What is left is flat in a profile: the second statement, the check that the ledger can hold the row, and `search_path`.
 
 `close()` spent its time compiling a catalog query that the planner took for large, but only in a database whose catalog had not been analyzed. It now takes 5 to 8 ms, from 105 to 140.
