@@ -105,6 +105,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Reconciling](reconcile.md)
 - [Seeing PostgreSQL's migrations](postgres-migrations.md)
 - [What the PostgreSQL trigger costs a trade](postgres-rate.md)
+- [The Kafka connector](kafka-connector.md)
 - [The exchange's client in Python](python-client.md)
 
 ## Operating
