@@ -22,6 +22,9 @@ Older versions are read as they are, so nothing is migrated. Headers, deltas, pr
 **The upgrade step** is to restart the ledger nodes one at a time, with the leader last. Only a leader writes entries, so the format changes when the lead passes to a new node, and by then most are new.
 If the lead passes sooner, the old nodes halt, and roots wait until most have been restarted. Nothing is lost. There is no way back to the old program.
 
+Both were run once by hand, on three nodes of `76499c28`, with that release's `submit` in a loop. With the leader last, all 57 batches were saved, no node halted, and the slowest command took 120 ms on a busy machine.
+With the first new node made to lead, both old ones halted, and one batch waited the 5.8 s until a second node was new. All 39 were saved. No test repeats this, since the tests build only 0.3.0.
+
 A switch in the log would have spared that wait: new nodes write the old format until a command raises it. It lost because every change above would keep its old path alive behind that switch, for programs that nobody should run for longer than an upgrade.
 
 **Until it is released,** the format gains fields with `#[serde(default)]` and no further version. A result's link hashes a new field only when it is present, so old logs give their old links.
