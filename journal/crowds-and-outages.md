@@ -7,14 +7,23 @@ Nothing bounded what one kind of work could cost another, and several limits cou
 
 ## What each change gained
 
-Each row is its own script, with every answer checked. Times are p50 / p99.
+Each case ran once, on four cores of a busy machine. The new code was a debug build, and the old the release build of `76499c28`. No answer was wrong. Times are p50 / p99.
 
-| Case | Before | After |
-|---|---|---|
-| 150 past portfolios in 15 s, whose users leave after 10 s | None served, and 29 CPU seconds spent after all had gone | All served, in 1.7 / 2.6 s, and no cell rebuilt afterwards |
-| A past check of one asset, 15 s later | 5.2 s, from 43 ms | 84 ms, from 91 |
+| Change | Case | Before | After |
+|---|---|---|---|
+| The line of cells, and the hang-up | 150 past portfolios in 15 s, of 4.8 million entries, whose users leave after 10 s | None served, and 29 CPU seconds spent after all had gone | All served, in 1.7 / 2.6 s, and no cell rebuilt afterwards |
+| | A past check of one asset, before them and 15 s later | 43 ms, then 5.2 s | 91 ms, then 84 |
+| The short wait for a silent ledger | `prove`, before and during the silence | 8 ms, then 509 † | 14 ms, then 36 |
+| That, and the higher limits | 20,000 checks a second during it | 42% refused † | None refused, in 27 / 1,242 ms |
+| Threads for reads | 4,000 proofs a second, at 1 ms a read | 1,590 answered a second † | All, in 5 / 12 ms |
+| Leaving a silent server | 5,000 proofs a second for 25 s, with one of two servers paused for 20 | None failed, in 6 / 2,195 ms | None failed, in 4 / 226 ms, and 634 at worst |
+| `cosigned=true` | 300 whole checks a second for 17 s, with the auditors paused for 12 | 2,841 of 5,100 failed | None failed, in 5 / 818 ms. 3,925 said `stale` |
 
-Those ran once each, on a busy machine, with only the line of cells and the hang-up built. The server had two cores and 4.8 million entries. The later build was a debug one, which may be why its lone check is slower.
+† is from the earlier study, on eight cores. The last two rows are `bench/cluster/outages.sh`, each build with its own generator.
+
+- **The lone past check took twice as long.** The debug build may be why, or the smaller twigs. No release build was timed.
+- **20,000 checks a second with auditors 250 ms away is not settled.** The server refused none, but 6.7% of users gave up or lost their connection. Four shared cores could not carry that load even with no wait, at 570 / 5,368 ms.
+- **The rate of one server was neither profiled nor raised.** [The last profile](proof-speed.md) has 133,000 a second on eight cores. A proof now also asks whether its slice is in memory, which was not timed.
 
 ## Portfolios of the past
 
@@ -35,7 +44,7 @@ My first version sent a cell's answers before it gave back the cell's room. A re
 
 ### Requests to the store
 
-Each cell read the index and its own share of every block, and its slice of every batch that no block has yet. A proof that needs over half of a batch's cells now reads those in pages of 256 KiB, and remembers them.
+Each cell read the index and its own share of every block, and its slice of every batch that no block has yet. A proof that needs over half of a batch's cells now reads those in pages of 256 KiB, and remembers them. In a test of 32 cells, a snapshot, two blocks and 22 batches take at most 25 requests.
 
 **This does not help at full size.** There a portfolio needs 200 of 4,096 cells, which lie 640 KB apart even in a small block, so pages would be read for nothing. It still makes about two requests for each cell and layer, and takes about 9 CPU seconds. Both are by arithmetic.
 A second for any past portfolio needs smaller cells in the store, which is a change of its layout.
@@ -88,7 +97,7 @@ The Python library and the TypeScript verifier fetch no proofs, so they have not
 
 ## Next, in order
 
-1. Run the outages at full size, with a power cut of both servers and a lost site. None of this has been run there.
+1. Time the lone past check, the far auditors and `bench/cluster/proofs.sh` with release builds on a quiet machine. Then run the outages at full size, with a power cut of both servers and a lost site. None of this has been run there.
 2. Served pins, once the engine's layout is settled. They would also let the fallback reach past 100 roots.
 3. Smaller cells in the store, for a past portfolio in a second at full size.
 4. Statements for every account in one pass, and the Python and TypeScript auditors' speed.
