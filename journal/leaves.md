@@ -80,6 +80,9 @@ cargo run --release --manifest-path bench/Cargo.toml --bin auditor -- --slice-bi
 | The leaves and tree, times 16, in GiB | 14.2 | 14.1 |
 | CPU to open from the segments and logs, times 16, in s | 101 | 131 |
 
+A second blind run, at a load of about 60, gave 1,870 ns, 128 bytes and 95 s. In each run the worst batch took 500 to 660 ms, probably because a writer waited for its own slice's merge, which comes
+sixteen times as often at this scale. The whole process has not been timed.
+
 On 4 cores that is a start of 25 s blind and 33 s open, before any catching up. **The open form misses both targets.** Memory stands in the way: it leaves buckets of 18, so a change hashes about 35 nodes, where the blind form hashes 20.
 
 | Change, alone, with no merge under way | Blind | Open |
@@ -92,7 +95,8 @@ A disk with room for 1.4 times the segments, which is 27 GB blind, took between 
 
 ## Next, in order
 
-1. Run the whole process at 300 million entries under a 16 GiB limit, with a kill. Only the engine has been run in that proportion.
+1. Run the whole process at 300 million entries under a 16 GiB limit, with a kill. Only the engine has been run in that proportion. Watch the twelfth of the memory that is left: evidence, an own history and
+   eight new pieces beside outdated slices all draw on it. Look at the worst batch too.
 2. Build a refitted slice in the background. Batches now wait for it, about 1.5 s for each four slices of full size, when a ledger has doubled or memory runs short.
 3. Look a twin up by searching the segment and runs. It now reads the slice up to that cell, for up to a second.
 4. A start hashes every record. Saving the cells' hashes with each merge would spare the inner nodes, which are three fifths of its hashing.
