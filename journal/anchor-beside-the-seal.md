@@ -23,7 +23,8 @@ lack, freshness counts logged seals, and `restore` replays them.
 3. A batch takes effect once the anchor has it **and** its seal is committed.
 4. A leader cancels an earlier term's commands only once a slot names its own term. Any node writes that slot if the leader does not.
 5. A leader that finds the anchor's last batch unsealed in its log seals it on the slot's word, with no report. Nobody halts meanwhile.
-6. That seal is another entry than the slot names. So the batch takes effect only once a later slot names a commit that covers it.
+6. An early slot releases only its own seal, and only on a node that saw that commit in the seal's own term, or that has the signed header. Otherwise the node *holds* the batch
+   until a later slot names a commit that covers the seal, and writes that slot if nobody does.
 7. A start that writes a marker, and an heir, append the seal from the slot if their log ends just before it. Markers, and the founding slot of a moved anchor, repeat it.
 8. `restore` takes the anchor's last batch as sealed in any log that has its close.
 
@@ -78,7 +79,8 @@ Each weaker rule breaks a promise:
 | 4 | The slot lands after the cancel, and the ledger halts. |
 | 5: only reports make a seal | The batch waits for reports, and the rollback check of those who would give them waits for the batch. |
 | 5: a missing seal halts | The writer itself halts, with no fault at all. |
-| 6 | The second seal is released, and an old disk and a marker lose it. |
+| 6, for a seal that commits in a later term | A log of a term between lacks it, and inherits. |
+| 6, for one that is logged anew | The second seal is released, and an old disk and a marker lose it. |
 | 7, for a start or for an heir | A running majority lacks a released seal. With a lost anchor too, two chains are released. |
 | 7, for a marker or a move | The next leader finds a batch in the anchor that it cannot seal, and halts. |
 | 8 | `restore` asks for a file whose rows are on the disk that it was given. |
@@ -88,6 +90,10 @@ for committed seals. The simulator has all of those, and its scenarios in `early
 
 ## What building it showed
 
+- **The first version of rule 6 was wrong, and the model, the scenarios and 600 seeds all passed it.** It held only a seal that was logged anew. A review by a model that had not written it found Raft's own old trap:
+  the leader logs the seal alone, another wins a term and logs one entry alone, and the first wins again and commits the seal. The second log reaches the slot's commit without the seal. With one old disk and a lost anchor
+  that forks. The model had no way for a leader to win again with its own log, and now has.
+- **So nodes differ in what they hold.** One may hold a batch that the leader has released and gone past. It must then accept a next slot with results, allow one more waiting seal, and give up the lead if it cannot write.
 - **A change of voters waited for a slot that nobody needed.** It asks that the anchor name the newest commit, and an early slot names the entry before. With the anchor away, even the first change stood still,
   and a scenario failed. The slot's own entry now counts, in the model too.
 - **A leader that cannot read the anchor would never learn of an early slot.** Its peers tell of slots only after their rollback check, which waits for that seal. So such a node now gives up the lead. This was found by reading.

@@ -253,7 +253,12 @@ impl Driver {
                 Event::Appended(id, record)
             }
             raft::Event::Truncated { from } => Event::Truncated { from },
-            raft::Event::Committed(id) => Event::Committed(id),
+            raft::Event::Committed(id) => {
+                if let Some(newest) = self.node.log.committed_in_term() {
+                    self.machine.handle(Event::CommittedInTerm(newest));
+                }
+                Event::Committed(id)
+            }
             _ => return Ok(()),
         };
         self.machine.handle(event);

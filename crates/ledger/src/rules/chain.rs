@@ -76,7 +76,7 @@ pub struct Level {
     pub early_seal: Option<LogId>,
     /// Commands wait for a slot that names this entry or a later one, even one with no results.
     pub awaited_commit: Option<LogId>,
-    /// An earlier term has left a command unsealed, which the next slot may have taken early.
+    /// An earlier term has left a command that is held, or that the next slot may have taken early.
     pub inherits: bool,
     /// A checkpoint waits for the anchor to know that this entry is committed.
     pub dropped_at: Option<LogId>,
@@ -172,14 +172,7 @@ impl Chain {
         anchored_seal_of(slot, position, command)
     }
 
-    /// Whether the anchor has that result, and has named another entry for its seal than `entry`. A later
-    /// leader has then logged the seal anew, and a start's marker could yet lose it.
-    pub fn names_another_entry(&self, seal: &Seal, command: &Command, entry: LogId) -> bool {
-        self.early_seal_of(seal.position, command).is_some_and(|early| early.result == seal.result)
-            && self.slot.as_ref().is_some_and(|slot| slot.last_entry() != entry)
-    }
-
-    /// Holds back such a result if it is the next, and reads on until a slot names the log's commit.
+    /// Holds back the slot's early result if it is the next, and reads on until a slot names a later commit.
     pub fn hold(&mut self) {
         if self.ahead().len() <= 1 {
             self.earlier = self.slot.as_deref().and_then(Slot::last_result);
@@ -210,10 +203,13 @@ impl Chain {
         if slot.number == FOUNDING_SLOT {
             self.begin_at(&slot);
         } else if self.is_held {
-            if self.slot.as_ref().is_none_or(|before| before.link() != slot.link()) {
+            let has_results = !slot.results().is_empty();
+            let follows = if has_results { slot.previous } else { slot.link() };
+            if self.slot.as_ref().is_none_or(|before| before.link() != follows) {
                 return Err(Halt::parted(&slot, term));
             }
-            self.is_held = slot.early_seal.is_some();
+            // A marker repeats the commit of the slot before it.
+            self.is_held = !has_results && slot.early_seal.is_some();
         } else if !begins_at_tip && links.all(|link| link != self.tip.link) {
             return Err(Halt::parted(&slot, term));
         }
@@ -284,7 +280,10 @@ impl Chain {
             }
             Some(last) if is_same(last, seal, command) => {
                 self.tip = Tip { slot: slot.number, link: last.link, ..self.tip };
-                self.begin_at(&slot);
+                self.earlier = None;
+                if slot.number == FOUNDING_SLOT {
+                    self.begin_at(&slot);
+                }
             }
             Some(_) => {}
             None => {

@@ -14,7 +14,7 @@ use crate::store::StoreKind::{Bucket, Folder};
 
 const WRITTEN: &str = "anchor: a slot is written beside its seal";
 const TAKEN: &str = "recovery: an entry is taken from the anchor";
-const SEALED_ANEW: &str = "anchor: a seal that was logged anew waits for a slot";
+const SEALED_ANEW: &str = "anchor: an early slot's seal waits for a later slot";
 
 pub const ALL: &[Scenario] = &[
     scenario!(an_early_slot_is_sealed_anew_by_the_next_leader),

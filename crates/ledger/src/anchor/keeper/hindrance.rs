@@ -36,6 +36,7 @@ fn lacked_slot(node: &Node) -> Option<u64> {
 }
 
 /// Peers that know of such a slot tell of it only after their rollback check, which waits for its seal.
+/// Those that have released its batch write no slot for a node that holds it back.
 fn may_miss_an_early_slot(node: &Node) -> bool {
     let inherits = matches!(&*node.anchor.standing.borrow(), Standing::Level(it) if it.inherits);
     inherits && node.anchor.trouble().is_some()

@@ -4,7 +4,8 @@
 //! slot then stands for that entry. The writer may die with the seal in no other log, so:
 //!
 //! - A later leader seals that batch on the slot's word, and cancels nothing until a slot names its own term.
-//! - The new seal is another entry than the slot names, so it takes effect only once a later slot covers it.
+//! - The slot releases only that very entry, and only if it was seen to commit in its own term. A log of a later
+//!   term could otherwise lack it and still start. Any other seal takes effect once a later slot covers it.
 //!
 //! So, as without early slots, whatever has taken effect is sealed in every log that may start.
 //! `tests/model/early_slot` checks these rules, and `journal/anchor-beside-the-seal.md` has the argument.
@@ -24,7 +25,9 @@ use crate::rules::slot::Slot;
 
 impl Machine {
     /// The number of the anchor's slot for [`Self::take_slot`], if it is ready for one.
-    pub fn wanted_slot(&self) -> Option<u64> {
+    pub fn wanted_slot(&mut self) -> Option<u64> {
+        // First, since nothing would wake the caller for a next slot that it has already.
+        self.hold_unnamed_seal();
         self.chain.wanted()
     }
 
@@ -32,9 +35,7 @@ impl Machine {
         if self.chain.looks_past(&slot, self.progress.state.ticket.0) {
             return Ok(());
         }
-        self.chain.take(slot, self.committed.term)?;
-        self.hold_unnamed_seal();
-        Ok(())
+        self.chain.take(slot, self.committed.term)
     }
 
     pub fn standing(&self) -> Standing {
@@ -80,11 +81,11 @@ impl Machine {
     fn level_while_held(&self, last: &Arc<Slot>) -> Level {
         Level {
             last: last.clone(),
-            was_written: self.pending.all_decided().count() > MAX_UNANCHORED,
+            was_written: self.pending.all_decided().count() > self.most_waiting(),
             waiting: Vec::new(),
             early_seal: None,
             awaited_commit: self.pending.decided_at(),
-            inherits: false,
+            inherits: true,
             dropped_at: None,
             term: self.committed.term,
             adopts_up_to: None,
@@ -130,16 +131,34 @@ impl Machine {
 
     /// How many committed seals the anchor no longer holds up.
     pub(super) fn count_anchored(&self) -> usize {
-        let named = self.pending.all_decided_at().take_while(|(seal, command, entry)| {
-            !self.chain.names_another_entry(seal, command, *entry)
-        });
+        let named = self
+            .pending
+            .all_decided_at()
+            .take_while(|(seal, command, entry)| !self.needs_later_slot(seal, command, *entry));
         self.chain.count_anchored(named.map(|(seal, command, _)| (seal, command)))
+    }
+
+    /// How many committed seals may be waiting here for a slot that is yet to be written. Another node may
+    /// have released the one that is held, and gone on.
+    pub(super) fn most_waiting(&self) -> usize {
+        MAX_UNANCHORED + usize::from(self.chain.is_held())
+    }
+
+    /// Whether the current slot took that result early, and a marker could yet lose its seal, `entry`.
+    fn needs_later_slot(&self, seal: &Seal, command: &Command, entry: LogId) -> bool {
+        let early = self.chain.early_seal_of(seal.position, command);
+        let is_early = early.is_some_and(|early| early.result == seal.result);
+        let is_named = self.chain.slot().is_some_and(|slot| slot.last_entry() == entry);
+        let in_term = self.committed_in_term;
+        let has_kept_its_term = in_term.term == entry.term && in_term >= entry;
+        let is_signed = matches!(seal.result, CommandResult::Publish { batch, .. } if batch <= self.newest.batch);
+        is_early && !is_signed && !(is_named && has_kept_its_term)
     }
 
     pub(super) fn hold_unnamed_seal(&mut self) {
         let Some((seal, command, entry)) = self.pending.all_decided_at().next() else { return };
-        if !self.chain.is_held() && self.chain.names_another_entry(&seal, &command, entry) {
-            reached!("anchor: a seal that was logged anew waits for a slot");
+        if !self.chain.is_held() && self.needs_later_slot(&seal, &command, entry) {
+            reached!("anchor: an early slot's seal waits for a later slot");
             self.chain.hold();
         }
     }

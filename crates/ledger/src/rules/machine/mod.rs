@@ -40,6 +40,8 @@ pub enum Event {
         from: u64,
     },
     Committed(LogId),
+    /// The log knew this entry to be committed while it was still in that entry's term.
+    CommittedInTerm(LogId),
     /// The term that this node has won, for as long as it may still lead it.
     Leading(Option<Term>),
     Reported {
@@ -175,6 +177,7 @@ pub struct Machine {
     doubted_up_to: LogId,
     last_appended: LogId,
     committed: LogId,
+    committed_in_term: LogId,
     progress: Progress,
     /// The newest published header.
     newest: Header,
@@ -210,6 +213,7 @@ impl Machine {
             doubted_up_to,
             last_appended: applied,
             committed: applied,
+            committed_in_term: LogId::GENESIS,
             progress: Progress { applied, settled: applied, next: None, state: Arc::new(state) },
             newest,
             drafts: VecDeque::new(),
@@ -240,7 +244,7 @@ impl Machine {
     /// A long backlog stays on disk. But all that can be waiting for the anchor is read, and what
     /// follows it, since the next batch is computed meanwhile.
     pub fn wants_more_log(&self) -> bool {
-        !self.is_behind() && self.pending.all_decided().count() <= MAX_UNANCHORED
+        !self.is_behind() && self.pending.all_decided().count() <= self.most_waiting()
     }
 
     /// Whether this node leads a term that takes no more requests, and whose cancel is committed.
@@ -263,6 +267,7 @@ impl Machine {
                 self.unsettled.push_back(id);
                 self.cleared.extend(self.pending.commit(id.index));
             }
+            Event::CommittedInTerm(id) => self.committed_in_term = id,
             Event::Leading(term) if term != self.leading.as_ref().map(|it| it.term) => {
                 let sealed = LogId::GENESIS;
                 self.leading = term.map(|term| Leading {

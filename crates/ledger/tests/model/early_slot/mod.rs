@@ -158,6 +158,7 @@ fn each_weaker_early_slot_breaks_a_promise_within_the_same_bounds() {
         (Rule::WritesAfterALaterTerm, ELECTIONS, NO_HALT),
         (Rule::SlotAloneReleases, ONE_BATCH, SEALS_KEPT),
         (Rule::SecondSealUnnamed, OLD_DISK, SEALS_KEPT),
+        (Rule::SealCommitsInAnyTerm, SUCCESSION, SEALS_KEPT),
         (Rule::CancelsAtOnce, ONE_BATCH, NO_HALT),
         (Rule::SealsOnlyOnReports, ONE_BATCH, NO_STALL),
         (Rule::MissingSealHalts, ONE_BATCH, NO_HALT),
@@ -200,6 +201,7 @@ fn an_early_slot_keeps_every_promise_in_longer_runs() {
     let two_changes = Budget { changes: 2, ..OLD_DISK };
     let two_disasters = Budget { elections: 1, disasters: 2, ..DISASTER };
     let two_moves = Budget { elections: 2, new_anchors: 2, ..NEW_ANCHOR };
+    assert_holds(3, &[Budget { elections: 2, ..OLD_DISK }]);
     assert_holds(3, &[two_batches, two_markers, two_changes, two_moves, two_disasters]);
 }
 

@@ -1,7 +1,7 @@
 //! The protocol, and all that may befall it.
 
 use super::world::{
-    Budget, Commands, Content, MOST_NODES, Names, Node, Role, Slot, World, agree, each,
+    Budget, Commands, Content, Id, MOST_NODES, Names, Node, Role, Slot, World, agree, each,
     is_majority, last_id,
 };
 
@@ -21,6 +21,8 @@ pub enum Rule {
     SlotAloneReleases,
     /// A seal that a later leader logs again takes effect with no slot that names it.
     SecondSealUnnamed,
+    /// The slot's own seal takes effect though it commits only in a later term.
+    SealCommitsInAnyTerm,
     /// As earlier releases do.
     CancelsAtOnce,
     /// Only a majority's reports make a seal, and a split head or an unvouched node gives none.
@@ -72,6 +74,7 @@ impl EarlySlot {
             term: 1,
             log: vec![(1, Content::NewTerm)],
             committed: 1,
+            in_term: (1, 1),
             acknowledged: [0; MOST_NODES],
         };
         World {
@@ -88,9 +91,11 @@ impl EarlySlot {
     /// The results that may take effect on `node`.
     pub fn admitted(&self, node: &Node, last: &Slot) -> Vec<u8> {
         let log = if self.rule == Rule::SlotAloneReleases { &node.log } else { node.settled() };
-        let is_named = |name, entry| {
+        let is_named = |name, entry: Id| {
+            let has_kept_its_term = node.in_term.0 == entry.0 && node.in_term >= entry
+                || matches!(self.rule, Rule::SealCommitsInAnyTerm | Rule::SlotAloneReleases);
             last.early_seal != Some(name)
-                || entry == last.last_entry()
+                || entry == last.last_entry() && has_kept_its_term
                 || self.rule == Rule::SecondSealUnnamed
         };
         let pairs = Commands::of(log).sealed.into_iter().zip(&last.results);
@@ -255,20 +260,22 @@ impl EarlySlot {
                             && is_majority(*heard, world.voters(newest))
                             && last_id(&newest.log) >= world.last.committed
                     };
-                    steps.extend(groups.filter(suffices).map(|heard| Step::Copy { node, heard }));
+                    steps.extend(
+                        groups.clone().filter(suffices).map(|heard| Step::Copy { node, heard }),
+                    );
                 }
                 Role::Copied => steps.push(Step::Mark { node }),
-                Role::Follower if world.left.elections > 0 => {
-                    let voters = world.voters(own);
-                    let votes =
-                        |it: &Node| it.is_running() && last_id(&it.log) <= last_id(&own.log);
-                    let wins = |by: &Names| {
-                        by & !voters == 0 && is_majority(*by, voters) && world.all(*by, votes)
-                    };
-                    steps.extend(groups.filter(wins).map(|by| Step::Elect { node, by }));
-                }
                 Role::Leader => self.leaders_steps(world, node, steps),
                 Role::Follower | Role::Halted | Role::GivenUp => {}
+            }
+            // A leader may step down and win again, with the log that it had.
+            if own.is_running() && world.left.elections > 0 {
+                let voters = world.voters(own);
+                let votes = |it: &Node| it.is_running() && last_id(&it.log) <= last_id(&own.log);
+                let wins = |by: &Names| {
+                    by & !voters == 0 && is_majority(*by, voters) && world.all(*by, votes)
+                };
+                steps.extend(groups.filter(wins).map(|by| Step::Elect { node, by }));
             }
             if own.is_running() {
                 steps.extend([Step::Read { node }, Step::Restart { node }]);
@@ -365,7 +372,10 @@ impl EarlySlot {
         }
         // Each node releases all that it may as soon as it may, which is the worst case.
         for node in each(world.everyone()) {
-            if world.nodes[node].is_running() {
+            let own = &mut world.nodes[node];
+            if own.is_running() {
+                let committed = last_id(own.settled());
+                own.in_term = if committed.0 == own.term { committed } else { own.in_term };
                 let admitted = self.admitted(&world.nodes[node], &world.last);
                 world.release(&admitted);
             }

@@ -37,6 +37,8 @@ pub struct Node {
     pub term: u8,
     pub log: Vec<Entry>,
     pub committed: usize,
+    /// The newest entry that it knew to be committed while it was in that entry's term.
+    pub in_term: Id,
     /// On a leader: how much each node has said that it holds, whatever it has since forgotten.
     pub acknowledged: [u8; MOST_NODES],
 }
@@ -154,6 +156,7 @@ impl Node {
 
     pub fn restart(&mut self) {
         self.committed = 0;
+        self.in_term = (0, 0);
         self.set_role(Role::Starting);
     }
 

@@ -42,7 +42,50 @@ fn a_batch_takes_effect_once_both_its_slot_and_its_seal_are_in() {
     let seal = Seal { position: CLOSE, result: saved(), anchor: ANCHOR.generation };
     assert_eq!((entry.id, Record::decode(entry.command)), (SEAL, Some(Record::Seal(seal))));
     assert!(once_anchored(leader).is_empty());
-    assert_eq!(after(leader, [Event::Committed(SEAL)]), ["apply 1@1"]);
+    let committed = [Event::CommittedInTerm(SEAL), Event::Committed(SEAL)];
+    assert_eq!(after(leader, committed), ["apply 1@1"]);
+}
+
+/// A leader of term 2 may have logged another entry in the seal's place, and that log reaches the slot's commit.
+#[test]
+fn a_seal_that_commits_only_in_a_later_term_waits_for_a_slot_of_that_term() {
+    let leader = &mut first_leader();
+    assert!(once_anchored(leader).is_empty());
+    let elected = [Event::Leading(None), Event::Appended(at(3, 3), Record::NewTerm)];
+    after(leader, elected.into_iter().chain([Event::CommittedInTerm(at(3, 3))]));
+    assert!(after(leader, [Event::Committed(SEAL), Event::Committed(at(3, 3))]).is_empty());
+    assert!(level(leader).inherits);
+    assert_eq!(next_slot(leader).committed, at(3, 3));
+    assert_eq!(once_anchored(leader), ["apply 1@1"]);
+}
+
+#[test]
+fn a_node_that_holds_back_what_the_leader_released_goes_on_with_its_next_slot() {
+    let fences = || {
+        [3, 5].into_iter().flat_map(|index| {
+            let fence = Event::Appended(at(1, index), Record::Fence { id: BatchId(index) });
+            [
+                fence,
+                sealed(at(1, index + 1), at(1, index), RIGHT),
+                Event::Committed(at(1, index + 1)),
+            ]
+        })
+    };
+    let leader = &mut first_leader();
+    let early = next_slot(leader);
+    leader.take_slot(early.clone()).unwrap();
+    after(leader, [Event::CommittedInTerm(SEAL)].into_iter().chain(fences()));
+
+    let late = &mut with_close(machine());
+    late.take_slot(early).unwrap();
+    after(late, [sealed(SEAL, CLOSE, saved())].into_iter().chain(fences()));
+    assert!(late.wants_more_log() && !level(late).was_written);
+    late.take_slot(next_slot(leader)).unwrap();
+    assert_eq!(after(late, []), ["apply 1@1"]);
+    assert_eq!(
+        after(late, [worked(RIGHT)]),
+        ["report 3@1", "apply 3@1", "execute 5@1 from chunk 0"]
+    );
 }
 
 #[test]
