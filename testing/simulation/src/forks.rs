@@ -13,12 +13,10 @@ use rootbook_protocol::{Encoded, SignedHeader};
 use rootbook_rpc::Role;
 
 use crate::clock::now;
-use crate::observer::{Loss, Observer};
+use crate::observer::{Loss, Observer, WARNING};
 use crate::process::{CLUSTER, Process};
 use crate::world::World;
 
-/// A node that halts on a header needs this long to tell the others.
-const WARNING: Duration = Duration::from_millis(600);
 /// Processes that are due together start within this.
 const SAME_START: Duration = Duration::from_millis(10);
 

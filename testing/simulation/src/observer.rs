@@ -24,6 +24,8 @@ use rootbook_workload::Batch;
 use crate::clock::{EPOCH_MS, now};
 
 const DOWN: &str = "down";
+/// A node that halts on a header needs this long to tell the others.
+pub const WARNING: Duration = Duration::from_millis(600);
 
 pub type SharedObserver = Arc<Mutex<Observer>>;
 
@@ -54,7 +56,8 @@ pub struct Observer {
     pub disturbed: BTreeMap<String, Duration>,
     /// When each ledger node's disk was first seen to hold a contradiction.
     pub contradicted: BTreeMap<String, Duration>,
-    /// When each node's disk was last replaced, if it was ready on the one before.
+    /// When each node's disk was last replaced, if it was ready on the one before. It is
+    /// forgotten at the next fault once the node has had time to speak from the new disk.
     pub replaced_when_ready: BTreeMap<String, Duration>,
     /// Ledger nodes that may have forgotten a promise, and from when they may be found to have
     /// made up for it. Every promise holds while these are a minority.
@@ -357,6 +360,11 @@ impl Observer {
 
     pub fn disturb(&mut self, name: &str, until: Duration) {
         let disturbed = self.disturbed.entry(name.to_owned()).or_default();
+        let has_spoken =
+            |came: &Duration| *came <= *disturbed && now().saturating_sub(*disturbed) >= WARNING;
+        if self.replaced_when_ready.get(name).is_some_and(has_spoken) {
+            self.replaced_when_ready.remove(name);
+        }
         *disturbed = until.max(*disturbed);
     }
 
