@@ -52,20 +52,18 @@ that is anchored, no halt, and that a leader needs no report to release what is 
 
 | Nodes | Batches | Elections | Besides | States | Every test run |
 |--:|--:|--:|---|--:|---|
-| 3 | 1 | 1 | A fence | 216,112 | yes |
-| 3 | 1 | 2 | A succession | 27,832 | yes |
-| 3 | 1 | 1 | An old disk, a marker and a change of voters | 402,433 | yes |
-| 3 | 1 | 1 | An old disk, a marker, and an anchor that is moved or lost | 199,376 | yes |
+| 3 | 1 | 1 | A fence | 353,815 | yes |
+| 3 | 1 | 2 | A succession | 61,351 | yes |
+| 3 | 1 | 1 | An old disk, a marker and a change of voters | 611,827 | yes |
+| 3 | 1 | 1 | An old disk, a marker, and an anchor that is moved or lost | 229,055 | yes |
 | 3 | 2 | 0 | A restore or a resumed machine | 73,565 | yes |
-| 3 | 2 | 1 | The anchor loses its last slot | 423,821 | yes |
-| 5 | 1 | 1 | | 82,403 | yes |
+| 3 | 2 | 1 | The anchor loses its last slot | 696,461 | yes |
+| 5 | 1 | 1 | | 135,742 | yes |
 | 5 | 1 | 0 | An old disk and a marker | 24,824 | yes |
-| 3 | 2 | 2 | | 988,886 | no |
-| 3 | 1 | 1 | An old disk, a restart and two markers | 657,545 | no |
-| 3 | 1 | 1 | An old disk, a marker and two changes of voters | 2,154,344 | no |
-| 3 | 1 | 2 | An old disk, a marker and two new anchors | 4,495,495 | no |
-| 3 | 2 | 1 | Two restores or resumed machines | 9,357,693 | no |
-| 5 | 1 | 1 | An old disk and a marker | 3,040,608 | no |
+| 3 | 1 | 2 | An old disk and a marker | 1,386,782 | no |
+
+The two tests of longer runs have been run only on the model before [its review](#what-building-it-showed), so **run them again.** They had up to 15 million states. With five nodes they covered an old disk, a fence, a change of
+voters, a succession, a restore and a new anchor. The last, with two old disks and an election, was stopped unfinished.
 
 None broke a promise. The fork of the first plan takes 23 steps, which is past any of these searches, so a test gives the kind of each step.
 
@@ -94,6 +92,7 @@ for committed seals. The simulator has all of those, and its scenarios in `early
   the leader logs the seal alone, another wins a term and logs one entry alone, and the first wins again and commits the seal. The second log reaches the slot's commit without the seal. With one old disk and a lost anchor
   that forks. The model had no way for a leader to win again with its own log, and now has.
 - **So nodes differ in what they hold.** One may hold a batch that the leader has released and gone past. It must then accept a next slot with results, allow one more waiting seal, and give up the lead if it cannot write.
+  That fix at first failed ten cluster tests: a node that began to hold was never woken for a next slot that it already had.
 - **A change of voters waited for a slot that nobody needed.** It asks that the anchor name the newest commit, and an early slot names the entry before. With the anchor away, even the first change stood still,
   and a scenario failed. The slot's own entry now counts, in the model too.
 - **A leader that cannot read the anchor would never learn of an early slot.** Its peers tell of slots only after their rollback check, which waits for that seal. So such a node now gives up the lead. This was found by reading.
