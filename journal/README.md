@@ -143,6 +143,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One checker](one-checker.md)
 - [What the checks excused](strict-checks.md)
 - [Testing against the release](released-programs.md)
+- [Freshness, evidence, columns, traces and leaves, tested on real processes](runs/first-fixes-tested.md)
 - [A first run from the manual alone](first-run.md)
 - [What a reading of the code found](review-findings.md)
 - [Readings since 0.3.0](readings/README.md)
