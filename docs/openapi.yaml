@@ -935,6 +935,7 @@ components:
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
         stored: {$ref: "#/components/schemas/BatchNumber", description: "The store has every batch up to this one. It is left out while the node cannot tell, and falls if the store is put back."}
         stored_id: {type: integer, minimum: 0, description: "The id of that batch. Keep every later batch, since a restore may need it again."}
+        version: {type: [string, "null"], description: "Its release and commit."}
         largest_batch: {type: integer, minimum: 0, description: "From a server with a tree: the rows in a batch that its memory is shared out for."}
         stored_earlier: {type: integer, description: "Until the store has answered: a batch that it had some time before."}
         queue_lacks_inodes: {type: boolean, description: "It takes no batch, since those that wait for the store have used up its inodes."}

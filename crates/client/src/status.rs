@@ -60,6 +60,7 @@ struct Report {
     batch: Option<BatchNumber>,
     root: Option<String>,
     detail: Option<String>,
+    version: Option<String>,
 }
 
 /// Asks every node that listens for its position, and the feed servers for the auditors'.
@@ -153,7 +154,7 @@ fn reported(auditor: &Member, reports: &[Report], age: Duration) -> NodeStatus {
     // A halt outlives the auditor's process, and must not be mistaken for an outage.
     let status = if Duration::from_millis(report.age_ms) <= age || report.state == State::Halted {
         let status = NodeStatus::new(&auditor.name, auditor.role, report.state);
-        NodeStatus { detail: report.detail.clone(), ..status }
+        NodeStatus { detail: report.detail.clone(), version: report.version.clone(), ..status }
     } else {
         down(auditor, format!("silent for {} s", report.age_ms / 1000))
     };
@@ -161,7 +162,11 @@ fn reported(auditor: &Member, reports: &[Report], age: Duration) -> NodeStatus {
 }
 
 fn down(member: &Member, detail: String) -> NodeStatus {
-    NodeStatus { detail: Some(detail), ..NodeStatus::new(&member.name, member.role, State::Down) }
+    NodeStatus {
+        detail: Some(detail),
+        version: None,
+        ..NodeStatus::new(&member.name, member.role, State::Down)
+    }
 }
 
 /// To users both kinds of auditor have the role `auditor`, and differ in `form`.

@@ -54,6 +54,9 @@ pub struct Report {
     /// keeps track of that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_unconfirmed: Option<bool>,
+    /// Its program's release, in its own words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
 }
 
 /// What `POST /v1/reports` takes.

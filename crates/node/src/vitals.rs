@@ -56,7 +56,7 @@ struct Sampler {
 impl Sampler {
     fn new(folder: &Folder, config: &Config, metrics: &Metrics) -> Self {
         let about = metrics.gauges("build_info", "Always 1", ["version"]);
-        about.of([env!("CARGO_PKG_VERSION")]).set(1.0);
+        about.of([rootbook_rpc::version()]).set(1.0);
         let started = metrics.gauge("start_time_seconds", "When the process started");
         started.set(SystemClock.unix_ms() as f64 / 1e3);
         let budget = metrics.gauge("memory_share_bytes", "The node's part of its machine's memory");

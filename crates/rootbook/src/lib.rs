@@ -30,7 +30,7 @@ const USAGE_ERROR: u8 = 64;
 /// A verifiable ledger store: each batch of changes becomes one root that auditors reproduce and
 /// users check their balances against.
 #[derive(Parser)]
-#[command(name = "rootbook", bin_name = "rootbook", version, max_term_width = 100)]
+#[command(name = "rootbook", bin_name = "rootbook", version = rootbook_rpc::version(), max_term_width = 100)]
 struct Arguments<C: Subcommand> {
     /// Print JSON, and nothing else, on standard output
     #[arg(long, global = true)]

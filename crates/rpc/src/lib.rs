@@ -51,6 +51,7 @@ mod tls;
 mod traces;
 mod transport;
 mod users;
+mod version;
 mod vitals;
 
 pub use body::Body;
@@ -71,6 +72,7 @@ pub use tls::certificates_in;
 pub use traces::MOST_NOTES;
 pub use transport::Transport;
 pub use users::User;
+pub use version::{set_commit, version};
 pub use vitals::{Answering, Probe, Vitals};
 
 pub type Request = http::Request<hyper::body::Incoming>;

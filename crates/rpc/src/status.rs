@@ -63,6 +63,9 @@ pub struct NodeStatus {
     /// A leader gives the exchange's own reason for stopping instead, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rejected: Option<String>,
+    /// Its release and commit. Releases before 0.4.0 do not say, and nor need another program.
+    #[serde(default)]
+    pub version: Option<String>,
     /// From the roster of whoever asks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<Part>,
@@ -86,7 +89,7 @@ impl NodeStatus {
         }
     }
 
-    /// A node that holds no batch.
+    /// A node of this build that holds no batch.
     pub fn new(name: impl Into<String>, role: Role, state: State) -> Self {
         let name = name.into();
         Self {
@@ -103,6 +106,7 @@ impl NodeStatus {
             leader: false,
             detail: None,
             rejected: None,
+            version: Some(crate::version().into()),
             part: None,
         }
     }

@@ -148,6 +148,7 @@ pub const REQUESTS: Target = Target {
             header,
             detail,
             is_unconfirmed: Some(true),
+            version: Some("0.4.0".into()),
         };
         let posts = [
             post("reports", &serde_json::to_vec(&report).unwrap()),

@@ -25,6 +25,7 @@ const LARGE_EVIDENCE_AT_ONCE: usize = 2;
 /// So much of a member's is kept even on a tight disk. It holds any two headers, or a usual slice.
 const ALWAYS_KEPT_BYTES: u64 = 1 << 20;
 const DETAIL_CHARS: usize = 1000;
+const VERSION_CHARS: usize = 40;
 
 pub(super) struct Inbox {
     data: Arc<dyn Disk>,
@@ -55,8 +56,9 @@ impl Inbox {
 
     pub(super) fn keep_report(&self, name: &str, mut report: Report) {
         let printable = |char: char| if char.is_control() { ' ' } else { char };
-        let tidy = |detail: String| detail.chars().take(DETAIL_CHARS).map(printable).collect();
-        report.detail = report.detail.map(tidy);
+        let tidy = |text: String, most| text.chars().take(most).map(printable).collect();
+        report.detail = report.detail.map(|detail| tidy(detail, DETAIL_CHARS));
+        report.version = report.version.map(|version| tidy(version, VERSION_CHARS));
         self.reports.lock().insert(name.into(), (Instant::now(), report));
     }
 

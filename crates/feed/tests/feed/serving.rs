@@ -134,6 +134,7 @@ async fn reports_and_evidence_reach_the_operator() {
         header,
         detail,
         is_unconfirmed: Some(true),
+        version: Some("0.4.0".into()),
     };
     post_report(&auditor, &report).await.unwrap();
     pass_seconds(2).await;

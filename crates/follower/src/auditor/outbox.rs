@@ -95,6 +95,7 @@ impl Outbox {
         };
         let root = accepted.map(|signed| signed.header.post_root);
         let is_unconfirmed = Some(*self.is_unconfirmed.borrow());
-        Report { state, batch, root, header: accepted, detail, is_unconfirmed }
+        let version = Some(rootbook_rpc::version().into());
+        Report { state, batch, root, header: accepted, detail, version, is_unconfirmed }
     }
 }

@@ -43,5 +43,6 @@ impl Tool {
 }
 
 fn main() -> ExitCode {
+    rootbook_rpc::set_commit(rootbook_commit::commit!());
     rootbook::run_program(|parser| parser, Tool::run)
 }

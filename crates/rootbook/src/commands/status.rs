@@ -94,7 +94,12 @@ fn table(survey: &Survey, sites: &[SiteStatus], slicing: Slicing) -> String {
         None => "no leader".to_owned(),
     };
     let width = status.nodes.iter().map(|node| node.name.len()).max().unwrap_or(0);
-    let columns = format!("{:width$}  {:13}  {:7}  {:>9}  ROOT", "NODE", "ROLE", "STATE", "BATCH");
+    let versions = status.nodes.iter().map(|node| version_of(node).chars().count());
+    let version_width = versions.max().unwrap_or(0).max("VERSION".len());
+    let columns = format!(
+        "{:width$}  {:13}  {:7}  {:>9}  {:ROOT_DIGITS$}  VERSION",
+        "NODE", "ROLE", "STATE", "BATCH", "ROOT"
+    );
     let mut lines = vec![
         head,
         format!(
@@ -109,7 +114,10 @@ fn table(survey: &Survey, sites: &[SiteStatus], slicing: Slicing) -> String {
         style(columns).bold().to_string(),
     ];
     lines.extend(
-        status.nodes.iter().map(|node| row(node, survey.latencies_ms.get(&node.name), width)),
+        status
+            .nodes
+            .iter()
+            .map(|node| row(node, survey.latencies_ms.get(&node.name), width, version_width)),
     );
     lines.join("\n")
 }
@@ -165,7 +173,11 @@ fn coverage(nodes: &[NodeStatus], slicing: Slicing) -> String {
     format!("\n{proofs}, {whole} of {} auditors have all their parts running", auditors.len())
 }
 
-fn row(node: &NodeStatus, latency_ms: Option<&u64>, width: usize) -> String {
+fn version_of(node: &NodeStatus) -> String {
+    harmless(node.version.as_deref().unwrap_or("-")).to_string()
+}
+
+fn row(node: &NodeStatus, latency_ms: Option<&u64>, width: usize, version_width: usize) -> String {
     let state = style(format!("{:7}", node.state));
     let state = match node.state {
         State::Ready => state.green(),
@@ -188,8 +200,9 @@ fn row(node: &NodeStatus, latency_ms: Option<&u64>, width: usize) -> String {
     let remarks = remarks.into_iter().flatten();
     let remarks = harmless(&remarks.collect::<Vec<_>>().join("; "));
     let NodeStatus { name, role, .. } = node;
+    let version = version_of(node);
     let row = format!(
-        "{name:width$}  {role:13}  {state}  {batch:>9}  {root:ROOT_DIGITS$.ROOT_DIGITS$}  {remarks}"
+        "{name:width$}  {role:13}  {state}  {batch:>9}  {root:ROOT_DIGITS$.ROOT_DIGITS$}  {version:version_width$}  {remarks}"
     );
     row.trim_end().to_owned()
 }

@@ -55,4 +55,5 @@ mod stream;
 mod traces;
 mod unread_output;
 mod upgrade;
+mod version;
 mod workers;
