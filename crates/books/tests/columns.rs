@@ -82,6 +82,24 @@ fn a_deletion_mark_passes_on_a_live_row_and_on_a_zero() {
 }
 
 #[test]
+fn a_row_that_is_marked_with_a_sign_or_as_no_longer_current_is_refused() {
+    let file = |name, value| format!("account,asset,balance,{name}\nkim,BTC,5,{value}\n");
+    for (name, dead, live) in [
+        ("deleted", "*", ""),
+        ("deleted", "+", "\\N"),
+        ("rowkind", "-U", "+U"),
+        ("_fivetran_active", "false", "true"),
+        ("is_current", "N", "Y"),
+        ("dml_type", "DELETE", "INSERT"),
+        ("__source_op", "d", "c"),
+    ] {
+        let said = read(&file(name, dead), "");
+        assert!(said.starts_with(&format!("line 2: the column `{name}`")), "{said}");
+        assert_eq!(read(&file(name, live), ""), "Balances kim/BTC=5");
+    }
+}
+
+#[test]
 fn a_key_that_only_a_later_row_has_is_refused_in_a_file_and_in_a_stream() {
     let rows = r#"{"account":"a","asset":"BTC","balance":"1"}
 {"account":"b","asset":"BTC","balance":"2","__deleted":true}

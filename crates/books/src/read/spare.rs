@@ -15,6 +15,8 @@ const LONGEST_NAME: usize = 40;
 pub enum Watch {
     /// Such as `__deleted` or `Op`. Any value that is not known to be harmless counts.
     Mark,
+    /// Such as `is_current`, in a table that keeps each row's earlier versions.
+    Current,
     /// Such as `type`. Only a value that is known to be harmful counts.
     Vague,
 }
@@ -28,6 +30,7 @@ pub(super) fn check_name(name: &str, wanted: Wanted) -> Result<Option<Watch>, Ca
         _ if wanted == Wanted::Accounts => Ok(None),
         Some(Meaning::Deletion) => Ok(Some(Watch::Mark)),
         Some(meaning) => Err(doubt(name, meaning)),
+        None if is_current(bare) => Ok(Some(Watch::Current)),
         None => Ok(is_vague(bare).then_some(Watch::Vague)),
     }
 }
@@ -41,13 +44,20 @@ impl Watch {
         amount: &str,
     ) -> Result<(), Cause> {
         let mut buffer = [0; LONGEST_NAME];
-        let value = bare(value, &mut buffer).unwrap_or("prose");
+        let written = value.trim().trim_matches('"');
+        let value = match bare(written, &mut buffer) {
+            // A lone `*` is a mark, and Flink's `-U` takes a row back.
+            Some("") if !written.is_empty() => "sign",
+            Some(_) if written.starts_with('-') => "sign",
+            letters => letters.unwrap_or("prose"),
+        };
         let amount = amount.trim();
         let is_zero = !amount.contains(|char| matches!(char, '1'..='9'));
         let is_negative = amount.starts_with(['-', '\u{2212}', '(']) || amount.ends_with('-');
         let meaning = match self {
             _ if is_zero => None,
             Self::Mark => (!says_live(value, kind)).then_some(Meaning::Deletion),
+            Self::Current => (!says_yes(value)).then_some(Meaning::Deletion),
             Self::Vague if says_void(value) => Some(Meaning::Deletion),
             Self::Vague => (says_debit(value) && !is_negative).then_some(Meaning::Side),
         };
@@ -63,6 +73,10 @@ fn says_live(value: &str, kind: Kind) -> bool {
         "u" | "update" | "upsert" => kind == Kind::Balances,
         _ => false,
     }
+}
+
+fn says_yes(value: &str) -> bool {
+    matches!(value, "true" | "t" | "yes" | "y" | "1")
 }
 
 fn says_void(value: &str) -> bool {
@@ -134,8 +148,8 @@ fn meaning_of(name: &str) -> Option<Meaning> {
     Some(match (unqualified(name), thing_named_by(name)) {
         (
             "op" | "optype" | "operation" | "operationtype" | "changeoper" | "changetype"
-            | "removed" | "removedat" | "void" | "voided" | "voidedat" | "reversed" | "cancelled"
-            | "canceled",
+            | "dmltype" | "dmlop" | "sourceop" | "removed" | "removedat" | "void" | "voided"
+            | "voidedat" | "reversed" | "cancelled" | "canceled",
             _,
         ) => Meaning::Deletion,
         (
@@ -172,6 +186,10 @@ fn meaning_of(name: &str) -> Option<Meaning> {
         }
         _ => return None,
     })
+}
+
+fn is_current(name: &str) -> bool {
+    matches!(name, "fivetranactive" | "iscurrent" | "currentflag")
 }
 
 fn is_vague(name: &str) -> bool {
