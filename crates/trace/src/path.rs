@@ -69,6 +69,8 @@ pub(crate) fn follow(notes: &Notes, now: Option<Micros>) -> Option<Path> {
             "auditors",
             format!("too few have cosigned at {name} so far"),
         );
+    } else if publisher.is_some() {
+        path.step(now, Phase::Relay, "relays", "none has taken the batch so far");
     }
     Some(path)
 }

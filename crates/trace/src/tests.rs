@@ -180,3 +180,11 @@ fn a_batch_waits_until_now_only_if_no_later_one_is_cosigned() {
         .map(|it| (it.is_cosigned, it.total_ms));
     assert_eq!(totals, [(false, 5000.0), (false, 20.0)]);
 }
+
+#[test]
+fn a_batch_that_no_relay_has_taken_waits_for_the_relays() {
+    let mut notes = usual();
+    notes.servers.get_mut("relay-1").unwrap().note = note(&[]);
+    let stuck = trace(notes, None);
+    assert_eq!((stuck.total_ms, stuck.slowest), (5000.0, Phase::Relay));
+}
