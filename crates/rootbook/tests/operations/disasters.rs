@@ -83,11 +83,16 @@ impl<'a> Case<'a> {
     }
 }
 
-/// Without the log, the widths of columns, and roots, which depend on the ledger's secret.
+/// Without the log, the widths of columns, roots, which depend on the ledger's secret, and builds.
 fn lines(text: &str) -> Vec<String> {
     let is_root = |word: &&str| word.chars().take_while(char::is_ascii_hexdigit).count() >= 16;
-    let plain =
-        |line: &str| Vec::from_iter(line.split_whitespace().filter(|it| !is_root(it))).join(" ");
+    let plain = |line: &str| {
+        let line = match line.split_once(concat!(env!("CARGO_PKG_VERSION"), " (")) {
+            Some((before, build)) => before.to_owned() + build.split_once(')').unwrap().1,
+            None => line.to_owned(),
+        };
+        Vec::from_iter(line.split_whitespace().filter(|it| !is_root(it))).join(" ")
+    };
     let is_log = |line: &&str| ["Z  INFO ", "Z  WARN "].iter().any(|level| line.contains(level));
     text.lines().filter(|line| !is_log(line)).map(plain).collect()
 }
