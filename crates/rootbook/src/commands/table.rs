@@ -94,7 +94,7 @@ pub enum Exchange {
     /// Submit batches from standard input, sending each row as it comes. Exits 1 at the first that
     /// cannot be saved
     Stream(stream::Stream),
-    /// Turn a Kafka topic's events into batches, each event exactly once, until stopped
+    /// Turn a Kafka topic's events into batches, each exactly once
     Kafka(Box<kafka::Kafka>),
     /// Keep batches in a folder, and submit them through any outage
     #[command(subcommand)]
