@@ -1,6 +1,6 @@
 # `restore` gives up saved batches whose every entry a proof server and an auditor still hold
 
-**Status:** open for an auditor's tree and a proof server that is killed with the ledger, and otherwise fixed
+**Status:** fixed
 
 **Found by** a model that tested the faults that the project had admitted.
 
@@ -20,10 +20,18 @@ After a longer outage, the batches between the store's last and the trees' first
 
 **A regression** The overlay was at first taken for the delta. But a busy entry's bucket is written there again whole, so the restore refused such batches, even from a running server. A model that tested the fix found that, before any release. Records of such a bucket are now held against the version before: `a_batchs_changes_are_just_those_that_it_made` in `crates/store/tests/engine/versions.rs`.
 
-**Left** A server that is killed within 2 s of the ledger's loss, as by one power cut, has not saved the last batches. One that has restarted cannot give the entries for `--accept-gap`. An open auditor cannot be called, and its segments are of different batches, so its tree is not used.
+**An auditor, and a server that is killed with the ledger** still gave nothing. Now a proof server and an open auditor write each batch to `data/last-batches/` just after they accept it, and keep it until the store has it in a block. `restore` reads that folder wherever a follower's folder is in the cluster's, so nobody need call an auditor. An outage of the store of over 100 batches then leaves no gap either.
 
-**Cost** Up to about 320 MiB of a proof server's disk, while 1 GiB stays free, and up to 5 s of its stop. A ledger with pauses of over 2 s has each batch written and synced there, in the background. Nothing was timed at full size.
+| Option | Outcome |
+|---|---|
+| Read the auditor's segments | They are of different batches, and the deltas between were only in memory. |
+| Read the logs of its leaves | Small slices have none, a merge takes the last batches, and no signed table is there. |
+| Write only after 2 s of quiet, as before | It misses a kill, and an auditor keeps no old versions to write from. |
+| Write what the tree says has changed | An auditor holds two versions, so a burst outruns the writer. |
+| **Write the delta that was replayed** | Chosen. It is the same for either engine. Replay already makes the plain form of a short slice, to check its digest. |
 
-**Tests** `crates/rootbook/tests/operations/from_trees.rs`. Five older tests expected a refusal beside a proof server that had the batch. They keep their assertions, and that server now lacks it.
+**Left** The write follows the acceptance, so a follower that is killed between the two lacks that batch. A disk that is 256 MiB behind, or has no room, leaves batches out. A batch that a node replays while it joins or repairs is not written. In each case `restore` needs the submitted file, as it does when no follower had the batch at all.
 
-**Test of what is left** `testing/known/admitted/restore-ignores-an-auditors-tree.py`, expected to fail.
+**Cost** 50 bytes written for each change, and two syncs for each batch, on proof servers and open auditors. That is by arithmetic, and was not timed. The folder takes up to 320 MiB while the store keeps up with the brief's load, and never over a quarter of the disk's room.
+
+**Tests** `crates/rootbook/tests/operations/from_trees.rs`. Older tests expected a refusal, or a gap, beside a follower that had the batch. They keep their assertions, and that follower now lacks it.

@@ -62,6 +62,10 @@ impl Disk for ReadOnlyDisk {
         Ok(Arc::new(Self { path: self.path.join(name), lock: self.lock.clone() }))
     }
 
+    fn existing_folder(&self, name: &str) -> io::Result<Option<Arc<dyn Disk>>> {
+        crate::is_there(&self.path.join(name))?.then(|| self.folder(name)).transpose()
+    }
+
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(0)
     }

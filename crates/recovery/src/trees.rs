@@ -1,19 +1,22 @@
-//! The proof servers' trees, which have every entry at each of their latest batches.
+//! What followers hold. A proof server's tree has every entry at each of its latest batches, and its
+//! disk, like an open auditor's, has the deltas that the store may lack.
 //!
-//! No server is believed: all that it gives is held against the batch's slice table.
+//! No follower is believed: all that it gives is held against the batch's slice table.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_admin::Cluster;
 use rootbook_feed::Batch;
+use rootbook_follower::LastBatches;
 use rootbook_follower::prover::Held;
+use rootbook_io::ReadOnlyDisk;
 use rootbook_protocol::{
     AssetList, BatchNumber, Digest, Encoded, OpenRecord, Published, Reader, Record, Secret,
     SliceRange, Slicing, encode_slice,
@@ -33,13 +36,50 @@ pub struct Trees {
 }
 
 struct Holder {
-    peer: Peer,
+    name: String,
+    way: Way,
     slices: SliceRange,
     batches: Option<RangeInclusive<BatchNumber>>,
     saved: BTreeSet<BatchNumber>,
 }
 
+enum Way {
+    Call(Peer),
+    /// Its folder in the cluster's. Nobody can call an auditor, and a proof server may be down.
+    Folder(LastBatches),
+}
+
+#[derive(Clone, Copy)]
+enum Wanted {
+    Front(BatchNumber),
+    Changes(BatchNumber, usize),
+    Entries(BatchNumber, usize),
+}
+
+impl Wanted {
+    fn path(self) -> String {
+        match self {
+            Self::Front(batch) => Route::HeldBatch.with(&[&batch]),
+            Self::Changes(batch, slice) => Route::HeldChanges.with(&[&batch, &slice]),
+            Self::Entries(batch, slice) => Route::HeldEntries.with(&[&batch, &slice]),
+        }
+    }
+}
+
 impl Holder {
+    async fn give(&self, wanted: Wanted, most_bytes: usize) -> Result<Bytes> {
+        Ok(match (&self.way, wanted) {
+            (Way::Call(peer), _) => {
+                peer.get(&wanted.path()).timeout(SLICE_PATIENCE).bytes(most_bytes).await?
+            }
+            (Way::Folder(saved), Wanted::Front(batch)) => saved.front(batch)?.into(),
+            (Way::Folder(saved), Wanted::Changes(batch, slice)) => {
+                saved.changes(batch, slice)?.into()
+            }
+            (Way::Folder(_), Wanted::Entries(..)) => bail!("its folder has only deltas"),
+        })
+    }
+
     fn has_entries(&self, batch: BatchNumber) -> bool {
         self.batches.as_ref().is_some_and(|batches| batches.contains(&batch))
     }
@@ -56,17 +96,30 @@ pub struct Front {
 }
 
 impl Trees {
-    /// Those of the proof servers that answer.
+    /// Those of the proof servers that answer, and of the followers' folders that are here.
     pub async fn find(cluster: &Cluster) -> Result<Self> {
         let transport = cluster.transport()?;
+        let roster = transport.roster();
         let slicing = cluster.slicing()?;
+        let holder = |member: &Member, way, Held { batches, saved }| {
+            let slices = member.slices().unwrap_or(slicing.all());
+            Holder { name: member.name.clone(), way, slices, batches, saved }
+        };
         let ask = async |member: &Member| {
             let peer = transport.peer(&member.name);
-            let Held { batches, saved } = held_by(&peer).await.ok()?;
-            Some(Holder { peer, slices: member.slices().unwrap_or(slicing.all()), batches, saved })
+            let held = held_by(&peer).await.ok()?;
+            Some(holder(member, Way::Call(peer), held))
         };
-        let holders = join_all(transport.roster().with_role(Role::Prover).map(ask)).await;
-        Ok(Self { slicing, holders: holders.into_iter().flatten().collect() })
+        let read = |member: &Member| {
+            let data = ReadOnlyDisk::unlocked(&cluster.folder(&member.name).data());
+            let folder = LastBatches::on(Arc::new(data));
+            let saved = folder.batches().ok()?;
+            Some(holder(member, Way::Folder(folder), Held { batches: None, saved }))
+        };
+        let called = join_all(roster.with_role(Role::Prover).map(ask)).await;
+        let open = roster.with_role(Role::Prover).chain(roster.with_role(Role::OpenAuditor));
+        let holders = called.into_iter().chain(open.map(read)).flatten().collect();
+        Ok(Self { slicing, holders })
     }
 
     fn holders_of(&self, slice: usize, has: impl Fn(&Holder) -> bool) -> Vec<&Holder> {
@@ -94,8 +147,7 @@ impl Trees {
     pub async fn front(&self, batch: BatchNumber) -> Result<Front> {
         let holders =
             self.holders.iter().filter(|it| it.has_entries(batch) || it.saved.contains(&batch));
-        let path = Route::HeldBatch.with(&[&batch]);
-        first_sound(holders.collect(), &path, MOST_FRONT_BYTES, |bytes| {
+        first_sound(holders.collect(), Wanted::Front(batch), MOST_FRONT_BYTES, |bytes| {
             let mut reader = Reader::new(&bytes);
             let published = Published::read(&mut reader)?;
             let assets = AssetList::read(&mut reader)?;
@@ -119,9 +171,9 @@ impl Trees {
     async fn delta(&self, published: &Published, slice: usize, secret: &Secret) -> Result<Bytes> {
         let batch = published.batch();
         let blinder = secret.blinder(&published.header().ledger, batch, slice);
-        let path = Route::HeldChanges.with(&[&batch, &slice]);
+        let wanted = Wanted::Changes(batch, slice);
         let most_bytes = rootbook_client::submit::MAX_ROWS as usize * OpenRecord::BYTES;
-        first_sound(self.holders_of(slice, |it| it.has_delta(batch)), &path, most_bytes, |bytes| {
+        first_sound(self.holders_of(slice, |it| it.has_delta(batch)), wanted, most_bytes, |bytes| {
             let delta = encode_slice(batch, slice, blinder, records_in(&bytes));
             ensure!(Digest::of(&delta) == published.table[slice].open, "it is not what was signed");
             Ok(delta.into())
@@ -132,11 +184,11 @@ impl Trees {
     pub async fn entries(&self, front: &Front, slice: usize) -> Result<Vec<OpenRecord>> {
         let batch = front.published.batch();
         let signed = front.published.table[slice].subtree;
-        let path = Route::HeldEntries.with(&[&batch, &slice]);
+        let wanted = Wanted::Entries(batch, slice);
         let most_bytes = signed.count as usize * OpenRecord::BYTES;
         first_sound(
             self.holders_of(slice, |it| it.has_entries(batch)),
-            &path,
+            wanted,
             most_bytes,
             |bytes| {
                 let records = Vec::from_iter(records_in(&bytes));
@@ -160,15 +212,15 @@ fn records_in(bytes: &[u8]) -> impl ExactSizeIterator<Item = OpenRecord> {
 
 async fn first_sound<T>(
     holders: Vec<&Holder>,
-    path: &str,
+    wanted: Wanted,
     most_bytes: usize,
     check: impl Fn(Bytes) -> Result<T>,
 ) -> Result<T> {
-    let mut found = Err(anyhow!("no proof server has {path}"));
-    for Holder { peer, .. } in holders {
-        let answer = peer.get(path).timeout(SLICE_PATIENCE).bytes(most_bytes).await;
-        let checked = answer.map_err(Into::into).and_then(&check);
-        found = checked.with_context(|| format!("{} cannot give {path}", peer.name()));
+    let path = wanted.path();
+    let mut found = Err(anyhow!("no follower has {path}"));
+    for holder in holders {
+        let checked = holder.give(wanted, most_bytes).await.and_then(&check);
+        found = checked.with_context(|| format!("{} cannot give {path}", holder.name));
         if found.is_ok() {
             break;
         }

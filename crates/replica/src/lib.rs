@@ -50,8 +50,8 @@ pub use compaction::Compaction;
 pub use comparison::{AcceptedHeaders, Comparison};
 pub use follower::accepted_log::{add_stretch, ended_stretches, newest_accepted};
 pub use follower::{
-    ACCEPTED_FILE, Accepted, BatchTotals, EVIDENCE_FILE, Follower, NewestTotals, Phase, Progress,
-    accepted_sums,
+    ACCEPTED_FILE, Accepted, AcceptedBatches, BatchTotals, EVIDENCE_FILE, Follower, NewestTotals,
+    Phase, Progress, accepted_sums,
 };
 pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::{Blinders, Pieces};

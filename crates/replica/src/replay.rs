@@ -59,6 +59,15 @@ impl<R: StoredRecord> Replica<R> {
         })
     }
 
+    /// `replayed`, which was the last, with each short slice as the plain one that it stood for.
+    pub(crate) fn made_plain(&mut self, mut replayed: Batch) -> Option<Batch> {
+        for number in mem::take(&mut replayed.short) {
+            let plain = self.slices.get_mut(&number)?.expanded.take()?;
+            replayed.slices[number - replayed.range.first()] = plain;
+        }
+        Some(replayed)
+    }
+
     /// Runs `stage` on the slices that are due, in parallel.
     ///
     /// The slices travel with the job, so dropping this future loses them until the next restore.
@@ -98,6 +107,7 @@ fn replay_slice<R: StoredRecord>(
         let blinder = short.head.blinder.unwrap_or(Blinder::ZERO);
         let plain = encode_slice(batch.number(), number, blinder, changes.iter().map(|it| it.new));
         require(Digest::of(&plain) == signed.digest(R::FORM))?;
+        slice.expanded = (R::FORM == Form::Open).then(|| plain.into());
         blind_digest(slice, changes.iter().map(|it| (it.path, it.value_hash)))
     } else {
         // The feed has checked these bytes against their digest.

@@ -19,6 +19,8 @@ pub struct Slice<R> {
     info: Arc<BatchInfo>,
     /// At that batch, then at each staged one.
     slice_totals: VecDeque<SliceTotals>,
+    /// The plain delta that the last short one stood for, until it is taken.
+    pub(crate) expanded: Option<Bytes>,
 }
 
 impl<R: StoredRecord> Slice<R> {
@@ -27,7 +29,13 @@ impl<R: StoredRecord> Slice<R> {
         if let Engine::Records(tree) = &tree {
             tree.note_published(slice_totals.clone());
         }
-        Self { number: Handle::of(&tree).slice(), tree, info, slice_totals: [slice_totals].into() }
+        Self {
+            number: Handle::of(&tree).slice(),
+            tree,
+            info,
+            slice_totals: [slice_totals].into(),
+            expanded: None,
+        }
     }
 
     pub fn number(&self) -> usize {

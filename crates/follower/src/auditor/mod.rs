@@ -20,8 +20,10 @@ mod uploader;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::ready;
+use std::sync::Arc;
 
-use rootbook_feed::{FeedClient, LiveTrust, Sources};
+use rootbook_archive::History;
+use rootbook_feed::{FeedClient, LiveTrust, ServedStore, Sources};
 use rootbook_io::Host;
 use rootbook_protocol::SigningKey;
 use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
@@ -37,6 +39,7 @@ pub use settings::Settings;
 pub use totals_file::TOTALS_FILE;
 pub use totals_log::TotalsLogReader;
 
+use crate::last_batches;
 use crate::unconfirmed::mark_if_empty;
 
 pub struct Identity {
@@ -59,17 +62,21 @@ pub async fn run(
     let Identity { key, form } = identity;
     match form {
         Form::Open => {
+            let store = Arc::new(ServedStore::new(transport.clone()));
+            let store = History::new(store, trust.borrow().ledger);
             let mut auditor =
                 Auditor::<OpenRecord>::new(host.clone(), transport, trust, key, settings);
             let beginning = own_history::beginning(&auditor.outbox).await;
             let totals = totals_file::keep(&host, auditor.follower.totals());
             let live = live_totals::keep(&host, auditor.follower.accepted_totals());
+            let accepted = auditor.follower.accepted_batches();
+            let deltas = last_batches::keep(&host, accepted, store, &shutdown);
             let headers = auditor.keep_headers();
             let history = shutdown.run_until_cancelled(Box::pin(own_history::keep(
                 auditor.outbox.clone(),
                 beginning,
             )));
-            tokio::join!(auditor.run(shutdown.clone()), headers, totals, live, history);
+            tokio::join!(auditor.run(shutdown.clone()), headers, totals, live, history, deltas);
         }
         Form::Blind => {
             let auditor = Auditor::<BlindRecord>::new(host, transport, trust, key, settings);

@@ -5,11 +5,11 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use rootbook_protocol::BatchNumber;
+use rootbook_protocol::{BatchNumber, OpenRecord, Record};
 use rootbook_rpc::{Refusal, Response, reply};
 use serde::{Deserialize, Serialize};
 
-use crate::prover::saved_deltas::{encode_front, encode_records};
+use crate::last_batches::encode_front;
 use crate::prover::server::Prover;
 
 #[derive(Serialize, Deserialize)]
@@ -34,8 +34,8 @@ pub async fn saved_batches(prover: &Prover) -> BTreeSet<BatchNumber> {
 pub async fn front(prover: &Prover, batch: BatchNumber) -> Result<Response, Refusal> {
     let (reader, saved) = (prover.reader.clone(), prover.saved_deltas.clone());
     let read = move || match reader.pin(batch) {
-        Ok(pinned) => Ok(encode_front(&pinned)),
-        Err(error) => saved.front(batch).ok_or_else(|| Refusal::not_found(error)),
+        Ok(pinned) => Ok(encode_front(pinned.published(), pinned.assets())),
+        Err(error) => saved.front(batch).map_err(|_| Refusal::not_found(error)),
     };
     prover.work(usize::MAX, read).await.map(reply::bytes)
 }
@@ -51,7 +51,7 @@ pub async fn records(
         let found = match which {
             Records::Entries => reader.entries(batch, slice),
             Records::Changes => match reader.changes(batch, slice) {
-                None | Some(Err(_)) if let Some(bytes) = saved.changes(batch, slice) => {
+                None | Some(Err(_)) if let Ok(bytes) = saved.changes(batch, slice) => {
                     return Ok(bytes);
                 }
                 found => found,
@@ -61,4 +61,10 @@ pub async fn records(
         Ok(encode_records(&found.map_err(Refusal::unavailable)?))
     };
     prover.work(usize::MAX, read).await.map(reply::bytes)
+}
+
+fn encode_records(records: &[OpenRecord]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(records.len() * OpenRecord::BYTES);
+    records.iter().for_each(|record| Record::write(record, &mut bytes));
+    bytes
 }

@@ -37,7 +37,6 @@ mod page;
 mod past;
 mod proving;
 mod routing;
-mod saved_deltas;
 mod server;
 mod settings;
 #[cfg(test)]
@@ -132,6 +131,7 @@ pub async fn run(
         reader.window().map_or(BatchNumber::GENESIS, |held| held.end().saturating_sub(roots))
     };
     let accepted_totals = follower.accepted_totals();
+    let accepted_batches = follower.accepted_batches();
     let keeping_up = async {
         let copying = || {
             cosignature_store.follow_feed_servers(&transport, settings.feed, oldest_wanted.clone())
@@ -192,7 +192,7 @@ pub async fn run(
         serving,
         follower.run(|_| {}, answered.clone()),
         answered.run_until_cancelled(keeping_up),
-        prover.saved_deltas.keep(&host, &answered),
+        crate::last_batches::keep(&host, accepted_batches, history.clone(), &answered),
         cosignature_store.run(answered.clone()),
         members.serve(answer_member, answered.clone()),
     );

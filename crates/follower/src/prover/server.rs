@@ -12,6 +12,7 @@ use rootbook_rpc::{NodeStatus, Refusal, Role, State, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::LastBatches;
 use crate::prover::Settings;
 use crate::prover::attestations::Attestations;
 use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
@@ -23,7 +24,6 @@ use crate::prover::meters::Meters;
 use crate::prover::past::Past;
 use crate::prover::proving::{Proved, prove, prove_slowly};
 use crate::prover::routing::{Holders, Reach};
-use crate::prover::saved_deltas::SavedDeltas;
 
 /// A batch further ahead than this is refused without a wait.
 const JUST_AHEAD: u64 = 10;
@@ -45,7 +45,7 @@ pub const LACKS_AN_AUDITOR: &str = "its trust.json lacks an auditor of the roste
 
 pub struct Prover {
     pub reader: Reader,
-    pub saved_deltas: SavedDeltas,
+    pub saved_deltas: LastBatches,
     pub cosignature_store: CosignatureStore,
     pub attestations: Attestations,
     pub handovers: Handovers,
@@ -101,11 +101,7 @@ impl Prover {
         };
         Self {
             reader: follower.reader(),
-            saved_deltas: SavedDeltas::new(
-                host,
-                follower.reader(),
-                settings.replica.retained_versions(),
-            ),
+            saved_deltas: LastBatches::on(host.disk.clone()),
             attestations: Attestations::new(
                 cosignature_store.clone(),
                 trust.clone(),

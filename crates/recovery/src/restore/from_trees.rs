@@ -1,4 +1,4 @@
-//! Taking batches from the proof servers' trees, when nothing else has their deltas.
+//! Taking batches from the followers, when nothing else has their deltas.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +14,8 @@ use crate::chain::{Chain, own_keys};
 use crate::trees::{Front, Trees};
 use crate::witnesses::Witnesses;
 
+const COPY_A_FOLDER: &str = ". An open auditor or a stopped proof server may have it: copy its data/last-batches to the same place in its folder here";
+
 impl Restore<'_> {
     /// Brings `chain` as near to `last` as the trees reach. If a gap lies before them that the operator
     /// has not accepted, it gives advice.
@@ -28,7 +30,9 @@ impl Restore<'_> {
             return Ok(None);
         }
         let trees = Trees::find(self.cluster).await?;
-        let Some(base) = trees.first_delta(own + 1).map(|first| first - 1) else { return Ok(None) };
+        let Some(base) = trees.first_delta(own + 1).map(|first| first - 1) else {
+            return Ok(Some(COPY_A_FOLDER.to_owned()));
+        };
         if base > own && !self.restoring.accepts_gap {
             return Ok(Some(advice(own, base)));
         } else if base > own {
@@ -42,7 +46,7 @@ impl Restore<'_> {
                 chain.append(batch).await
             };
             if let Err(error) = add.await {
-                tracing::warn!("the proof servers do not give batch {number}: {error:#}");
+                tracing::warn!("the followers do not give batch {number}: {error:#}");
                 break;
             }
             reached!("restore: takes a delta from the proof servers' trees");
@@ -151,6 +155,6 @@ fn advice(own: BatchNumber, base: BatchNumber) -> String {
         _ => format!("the history of batches {} to {}", own + 1, base - 1),
     };
     format!(
-        ". The proof servers have every entry from batch {base} on, so keep them running. If nothing else is left, give up {lost} with --accept-gap"
+        "{COPY_A_FOLDER}. The proof servers have every entry from batch {base} on, so keep them running. If nothing else is left, give up {lost} with --accept-gap"
     )
 }

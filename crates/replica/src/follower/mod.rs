@@ -3,6 +3,7 @@
 pub mod accepted_log;
 mod blinders;
 mod files;
+mod outlet;
 mod pending;
 mod progress;
 mod relayed;
@@ -34,6 +35,8 @@ pub use accepted_log::{
 };
 pub use files::{EVIDENCE_FILE, OWNER_FILE, check_owner_and_blinders};
 use files::{Files, RetryingDisk};
+pub use outlet::AcceptedBatches;
+use outlet::Outlet;
 use pending::{Pending, Replayed};
 pub use progress::{NewestTotals, Phase, Progress};
 use relayed::KeptHeader;
@@ -67,6 +70,7 @@ pub struct Follower<R = OpenRecord> {
     progress: watch::Sender<Progress>,
     totals: watch::Sender<Option<NewestTotals>>,
     accepted_totals: Option<mpsc::Sender<BatchTotals>>,
+    outlet: Option<Outlet>,
     ages: Ages,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
@@ -114,6 +118,7 @@ impl<R: StoredRecord> Follower<R> {
             progress,
             totals,
             accepted_totals: None,
+            outlet: None,
             ages,
             is_outdated,
             next_look,
@@ -169,6 +174,13 @@ impl<R: StoredRecord> Follower<R> {
         let (sender, receiver) = mpsc::channel(MOST_UNREAD_TOTALS);
         self.accepted_totals = Some(sender);
         receiver
+    }
+
+    /// Each open batch from now on, once it is accepted. Replay never waits for their reader.
+    pub fn accepted_batches(&mut self) -> AcceptedBatches {
+        let (outlet, batches) = Outlet::new();
+        self.outlet = Some(outlet);
+        batches
     }
 
     /// Follows until `shutdown`, and waits for it if it halts.
@@ -392,6 +404,11 @@ impl<R: StoredRecord> Follower<R> {
             let totals = self.held_totals(start.slices, &info);
             let audited = self.audited(&totals);
             pending.push((Accepted { signed: info.signed(), ..start }, totals), audited, files);
+            if let Some(outlet) = &mut self.outlet
+                && let Some(plain) = self.replica.made_plain(batch)
+            {
+                outlet.hold(plain);
+            }
             let unsuited = self.replica.unsuited();
             if !unsuited.is_empty() && !self.refit(&unsuited, files, pending, on_accepted).await {
                 return Stop::Damaged;
@@ -428,6 +445,9 @@ impl<R: StoredRecord> Follower<R> {
             self.announce(accepted, on_accepted);
             self.ages.reach(Stage::Accepted, &accepted.signed.header);
             self.tell_totals(totals);
+            if let Some(outlet) = &mut self.outlet {
+                outlet.release(accepted.batch());
+            }
         }
         self.show_totals();
     }

@@ -432,6 +432,7 @@ fn a_proof_server_that_has_restarted_still_holds_a_restore_to_its_header() {
     site.lose_ledger("old");
     site.unstore_after(1);
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    site.lose_last_batches();
     site.start("prover-1");
     site.shell.wait_for_node("prover-1", "joining", None);
     restore(&site, "--timeout 2 --absent relay-1,auditor-1")
@@ -472,6 +473,7 @@ fn a_voided_seal_is_not_signed_because_an_auditor_has_its_root() {
     site.unstore_after(1);
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     fs::remove_dir_all(site.shell.path("c/relay-1/data")).unwrap();
+    site.lose_last_batches();
     site.shell.write("c/auditor-1/data/evidence", "about something else");
     ["relay-1", "auditor-1"].iter().for_each(|name| site.start(name));
     site.shell.wait_for_node("auditor-1", "halted", Some(BatchNumber(4)));

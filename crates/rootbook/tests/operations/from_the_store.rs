@@ -118,6 +118,7 @@ fn on_a_stopped_machine_each_followers_disk_shows_that_the_store_went_back() {
     wipe(&site, &LEDGERS);
     site.put_store_back();
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    site.lose_last_batches();
     followers.iter().for_each(|name| site.rename(&format!("c/{name}/data"), name));
     let restore = format!("restore -c c --absent {}", followers.join(","));
     for name in &followers[1..] {

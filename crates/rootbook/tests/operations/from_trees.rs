@@ -64,6 +64,32 @@ fn a_proof_server_that_was_restarted_still_gives_its_latest_batches() {
     go_on(&site);
 }
 
+/// Nobody can call an auditor, so its batches were once given up.
+#[test]
+fn an_open_auditors_folder_gives_every_batch_that_the_store_lacks() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    shell.submit(BatchId(1), "kim,BTC,1").succeeds();
+    site.stop("prover-1", Signal::KILL);
+    fs::remove_dir_all(shell.path("c/prover-1/data")).unwrap();
+    site.set_saved(1);
+    site.pay(4);
+    site.wait_until_stored();
+    eventually("it has saved them", || shell.path("c/auditor-1/data/last-batches/5").exists());
+    site.lose_ledger("lost");
+    kill(&site, &["relay-1", "auditor-1"]);
+    fs::remove_dir_all(shell.path("c/relay-1/data")).unwrap();
+    site.unstore_after(1);
+
+    let restore = RESTORE.replace("relay-1,", "relay-1,prover-1,");
+    site.rename("c/auditor-1/data/last-batches", "elsewhere");
+    shell.run(&restore).fails_with("copy its data/last-batches");
+    site.rename("elsewhere", "c/auditor-1/data/last-batches");
+    assert_eq!(shell.run(&restore).json(0)["batch"], 5);
+    ["prover-1", "auditor-1"].iter().for_each(|name| site.start(name));
+    go_on(&site);
+}
+
 #[test]
 fn behind_a_gap_the_entries_come_from_a_proof_server_and_the_headers_from_an_auditor() {
     let shell = Shell::with_cluster(SMALL);
@@ -72,6 +98,7 @@ fn behind_a_gap_the_entries_come_from_a_proof_server_and_the_headers_from_an_aud
     let shell = &site.shell;
     site.pay(7);
     lose_all_after_batch_1(&site);
+    site.lose_last_batches();
     shell.run(RESTORE).fails_with("give up the history of batches 2 to 4 with --accept-gap");
 
     let accepting = format!("{RESTORE} --accept-gap");
@@ -108,6 +135,7 @@ fn a_proof_server_that_lags_only_shortens_the_gap() {
     site.lose_ledger("lost");
     kill(&site, &["relay-1"]);
     site.unstore_after(1);
+    site.lose_last_batches();
     site.signal("prover-2", Signal::CONT);
     shell.run(RESTORE).fails_with("give up the history of batches 3 to 4 with --accept-gap");
 }

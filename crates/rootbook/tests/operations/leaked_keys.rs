@@ -75,6 +75,7 @@ fn a_restore_at_a_stolen_keys_handover_asks_for_seen() {
     site.lose_ledger("old");
     site.unstore_after(0);
     site.stop("prover-1", Signal::TERM);
+    site.lose_last_batches();
     site.rename("c/exchange/seen", "seen");
     site.shell
         .run("restore -c c b --timeout 10 --absent prover-1")

@@ -111,6 +111,7 @@ fn a_restarted_relay_shows_a_header_whose_batch_it_has_lost() {
     for lost in ["c/relay-1/data/archive/000000000003.batch", "c/exchange/seen"] {
         remove(&site, lost);
     }
+    site.lose_last_batches();
     site.start("relay-1");
     site.shell.wait_for_node("relay-1", "stale", Some(BatchNumber(2)));
     restore_briefly(&site, "--absent prover-1,auditor-1").fails_with("relay-1 knows of batch 3");
@@ -444,6 +445,7 @@ fn cosignatures(site: &Site, node: &str) -> BTreeSet<[u8; Cosignature::BYTES + 4
 #[test]
 fn a_node_folder_gives_the_deltas_and_cosignatures_that_the_store_lacks() {
     let site = with_deltas_only_on_lost_disks();
+    site.lose_last_batches();
     site.shell.run("restore -c c --absent relay-1").fails_with("knows of batch 3");
     assert_eq!(
         site.shell.run("restore -c c old/ledger-2 --absent relay-1 --json").json(0)["batch"],

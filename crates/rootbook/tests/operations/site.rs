@@ -167,11 +167,23 @@ impl Site {
         }
     }
 
+    /// The followers then save no deltas for a restore, as on a disk with no room.
+    pub fn lose_last_batches(&self) {
+        for name in ["prover-1", "prover-2", "auditor-1"] {
+            let folder = self.shell.path(&format!("c/{name}/data/last-batches"));
+            // A file in its place, since a running node may be about to write there.
+            eventually("the folder is gone", || {
+                let _if_it_had_any = fs::remove_dir_all(&folder);
+                !folder.parent().unwrap().exists() || fs::write(&folder, "").is_ok()
+            });
+        }
+    }
+
     /// With nobody to fetch from, the proof server then shows its newest header, and has no entries.
     pub fn lose_provers_tree(&self) {
         self.stop("prover-1", Signal::TERM);
         fs::remove_dir_all(self.shell.path("c/prover-1/data/segments")).unwrap();
-        let _if_it_had_any = fs::remove_dir_all(self.shell.path("c/prover-1/data/last-batches"));
+        self.lose_last_batches();
         self.start("prover-1");
         self.shell.wait_for_node("prover-1", "joining", None);
     }

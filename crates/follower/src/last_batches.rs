@@ -1,0 +1,230 @@
+//! `data/last-batches/`: the deltas that a proof server or an open auditor has accepted, for a restore
+//! that finds them nowhere else.
+//!
+//! Each is written just after it is accepted, so that it delays no cosignature. It stays until the
+//! store has it in a block, and the latest stay regardless. The restore checks all that it gets.
+//!
+//! ```text
+//! file = length, u32 ‖ header, table and assets ‖ for each slice held: its number, u32 ‖ length, u32 ‖ records
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rootbook_archive::History;
+use rootbook_feed::Batch;
+use rootbook_io::{Disk, File, Host, Lane};
+use rootbook_protocol::{AssetList, BatchNumber, Encoded, Form, PROVABLE_ROOTS, Published};
+use rootbook_replica::AcceptedBatches;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+pub const LAST_BATCHES_FOLDER: &str = "last-batches";
+const FINISHING: Duration = Duration::from_secs(5);
+/// Blocks are made half as often, and every follower asks.
+const ASKING_PAUSE: Duration = Duration::from_secs(15);
+/// For batches that the store has. A full window at 100,000 changes a second takes a little less.
+const MOST_PACKED_BYTES: u64 = 320 << 20;
+/// They leave the rest of a small disk to what a node cannot do without.
+const LEAVE_FREE_BYTES: u64 = 1 << 30;
+/// However long the store is away, they take no more than this part of the disk's room.
+const PARTS_OF_ROOM: u64 = 4;
+
+/// Reads the folder of a node that runs or not. Its calls block.
+#[derive(Clone)]
+pub struct LastBatches {
+    data: Arc<dyn Disk>,
+}
+
+impl LastBatches {
+    pub fn on(data: Arc<dyn Disk>) -> Self {
+        Self { data }
+    }
+
+    pub fn batches(&self) -> io::Result<BTreeSet<BatchNumber>> {
+        let folder = self.data.existing_folder(LAST_BATCHES_FOLDER)?;
+        folder.map_or(Ok(BTreeSet::new()), |folder| listed(&*folder))
+    }
+
+    pub fn front(&self, batch: BatchNumber) -> io::Result<Vec<u8>> {
+        sized_at(&*self.open(batch)?, 0)
+    }
+
+    pub fn changes(&self, batch: BatchNumber, slice: usize) -> io::Result<Vec<u8>> {
+        let file = &*self.open(batch)?;
+        let mut offset = 4 + number_at(file, 0)?;
+        while number_at(file, offset)? != slice as u64 {
+            offset += 8 + number_at(file, offset + 4)?;
+        }
+        sized_at(file, offset + 4)
+    }
+
+    fn open(&self, batch: BatchNumber) -> io::Result<Arc<dyn File>> {
+        let folder = self.data.existing_folder(LAST_BATCHES_FOLDER)?;
+        folder.ok_or(io::ErrorKind::NotFound)?.open(&batch.to_string())
+    }
+}
+
+/// Writes `accepted` until `shutdown`, and then what is still waiting. `store` is the ledger's.
+pub(crate) async fn keep(
+    host: &Host,
+    mut accepted: AcceptedBatches,
+    store: History,
+    shutdown: &CancellationToken,
+) {
+    let packed = AtomicU64::new(0);
+    let has_old_ones = Notify::new();
+    let asking = async {
+        loop {
+            has_old_ones.notified().await;
+            if let Ok(last) = async { store.current().await?.last_packed().await }.await {
+                packed.store(last.0, Ordering::Relaxed);
+            }
+            sleep(ASKING_PAUSE).await;
+        }
+    };
+    let writing = async {
+        let mut writer = Writer { data: host.disk.clone(), sizes: None };
+        while let Some((batch, _room)) = accepted.recv().await {
+            let packed = BatchNumber(packed.load(Ordering::Relaxed));
+            let save = move || (writer.save(batch.number(), &encode(&batch), packed), writer);
+            let saved;
+            (saved, writer) = host.workers.run(Lane::Disk, save).await;
+            match saved {
+                Ok(Kept::TooMany) => has_old_ones.notify_one(),
+                Ok(Kept::Few) => {}
+                Err(error) => tracing::debug!(%error, "cannot save the latest delta"),
+            }
+        }
+    };
+    let given_up = async {
+        shutdown.run_until_cancelled(asking).await;
+        sleep(FINISHING).await;
+    };
+    tokio::select! {
+        biased;
+        () = writing => {}
+        () = given_up => {}
+    }
+}
+
+struct Writer {
+    data: Arc<dyn Disk>,
+    /// `None` until the folder has been listed, and after a call has failed.
+    sizes: Option<BTreeMap<BatchNumber, u64>>,
+}
+
+enum Kept {
+    Few,
+    /// Some would go, if the store were known to have them.
+    TooMany,
+}
+
+impl Writer {
+    fn save(&mut self, batch: BatchNumber, file: &[u8], packed: BatchNumber) -> io::Result<Kept> {
+        let folder = self.data.folder(LAST_BATCHES_FOLDER)?;
+        let mut sizes = self.sizes.take().map_or_else(|| sizes_in(&*folder), Ok)?;
+        let mut bytes = sizes.values().sum::<u64>();
+        let room = folder.free_bytes()?.saturating_add(bytes).saturating_sub(LEAVE_FREE_BYTES);
+        bytes += file.len() as u64;
+
+        let mut kept = Kept::Few;
+        while let Some((&oldest, &size)) = sizes.first_key_value() {
+            let is_spare = sizes.len() as u64 >= PROVABLE_ROOTS || bytes > MOST_PACKED_BYTES;
+            if bytes <= room / PARTS_OF_ROOM && !(is_spare && oldest <= packed) {
+                kept = if is_spare { Kept::TooMany } else { Kept::Few };
+                break;
+            }
+            folder.remove(&oldest.to_string())?;
+            sizes.remove(&oldest);
+            bytes -= size;
+        }
+        if bytes <= room {
+            folder.replace(&batch.to_string(), file)?;
+            sizes.insert(batch, file.len() as u64);
+        }
+        self.sizes = Some(sizes);
+        Ok(kept)
+    }
+}
+
+fn encode(batch: &Batch) -> Vec<u8> {
+    let mut file = Vec::with_capacity(batch.bytes() as usize);
+    write_sized(&encode_front(&batch.published, &batch.assets), &mut file);
+    for (slice, delta) in batch.range.slices().zip(&batch.slices) {
+        file.extend((slice as u32).to_be_bytes());
+        write_sized(&delta[Form::Open.head_bytes()..], &mut file);
+    }
+    file
+}
+
+pub(crate) fn encode_front(published: &Published, assets: &AssetList) -> Vec<u8> {
+    let mut bytes = published.encode();
+    assets.write(&mut bytes);
+    bytes
+}
+
+fn listed(folder: &dyn Disk) -> io::Result<BTreeSet<BatchNumber>> {
+    Ok(folder.list()?.iter().filter_map(|name| name.parse().ok()).collect())
+}
+
+/// Also removes the drafts that a crash has left.
+fn sizes_in(folder: &dyn Disk) -> io::Result<BTreeMap<BatchNumber, u64>> {
+    let mut sizes = BTreeMap::new();
+    for name in folder.list()? {
+        match name.parse() {
+            Ok(batch) => drop(sizes.insert(batch, folder.open(&name)?.size()?)),
+            Err(_) if name.ends_with(".draft") => folder.remove(&name)?,
+            Err(_) => {}
+        }
+    }
+    Ok(sizes)
+}
+
+fn write_sized(bytes: &[u8], out: &mut Vec<u8>) {
+    out.extend((bytes.len() as u32).to_be_bytes());
+    out.extend_from_slice(bytes);
+}
+
+fn number_at(file: &dyn File, offset: u64) -> io::Result<u64> {
+    let mut bytes = [0; 4];
+    file.read_at(offset, &mut bytes)?;
+    Ok(u32::from_be_bytes(bytes).into())
+}
+
+fn sized_at(file: &dyn File, offset: u64) -> io::Result<Vec<u8>> {
+    let length = number_at(file, offset)?;
+    if offset + 4 + length > file.size()? {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    let mut bytes = vec![0; length as usize];
+    file.read_at(offset + 4, &mut bytes)?;
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_io::MemoryDisk;
+
+    use super::*;
+
+    fn kept_after(batches: u64, packed: u64) -> Vec<u64> {
+        let data = Arc::new(MemoryDisk::default());
+        let mut writer = Writer { data: data.clone(), sizes: None };
+        for batch in 1..=batches {
+            writer.save(BatchNumber(batch), b"a delta", BatchNumber(packed)).unwrap();
+        }
+        LastBatches::on(data).batches().unwrap().into_iter().map(|batch| batch.0).collect()
+    }
+
+    #[test]
+    fn a_batch_stays_until_the_store_has_packed_it_and_the_window_has_passed_it() {
+        assert_eq!(kept_after(300, 0), Vec::from_iter(1..=300));
+        assert_eq!(kept_after(300, 128), Vec::from_iter(129..=300));
+        assert_eq!(kept_after(300, 256), Vec::from_iter(201..=300));
+    }
+}
