@@ -99,6 +99,14 @@ for committed seals. The simulator has all of those, and its scenarios in `early
 - **A node shows its newest header to the one whose log it copies,** and that one halts if it lacks the seal. That is wrong for a log which ends just before an early seal, so the header is then left out.
 - A slot has all of a seal only for a new batch. A rejection's reason is not in it, so rejections are not written early.
 
+## What is yet to be measured
+
+**It has not been timed.** A trial of a like form took a root over three sites from 45.7 ms to 32.4, and the first trial below gained 0.8 ms on one machine. To time it, build the commit before
+"Write a batch's slot while its seal commits" and the one that mends it, and run `bench/cluster/anchor.sh` and `bench/cluster/three_sites.sh calm` on each in turn. Look at failover too: a new leader that missed the last commit now writes one more slot.
+
+The code as it is has passed every scenario with two seeds, and 120 new seeds. Before the review's fix, 659 of 660 seeds passed. In the other, 9310002, the operator's command was interrupted after 30 s, as in [the known ones](runs/seeds.md).
+Thousands more are due, and a scenario for the review's history, which only the model and a unit test have. Random seeds rarely leave a seal with the leader alone: 5 of 300 did.
+
 ## The next step
 
 The close's own round trip is left: over three sites a trial that wrote the slot as soon as the leader had its result took 20.8 ms, against 32.4 for this step. It is not modelled yet. In order:
