@@ -260,15 +260,17 @@ impl Chain {
         Ok(())
     }
 
+    /// Whether [`Self::append`] would take this header.
+    pub fn check_next(&self, next: &SignedHeader) -> Result<()> {
+        check_link(&mut self.keyring.clone(), self.newest.header(), next)
+    }
+
     fn admit(&mut self, next: &SignedHeader) -> Result<()> {
         self.admit_after(self.newest().header(), next)
     }
 
     fn admit_after(&mut self, newest: &Header, next: &SignedHeader) -> Result<()> {
-        let link = next.header.check_follows(newest);
-        link.with_context(|| format!("at batch {}", next.header.batch))?;
-        self.keyring.introduce(newest.key_id, newest.next_key);
-        Ok(self.keyring.check(next).map(drop)?)
+        check_link(&mut self.keyring, newest, next)
     }
 
     pub async fn header(&self, batch: BatchNumber) -> Result<SignedHeader> {
@@ -377,6 +379,13 @@ impl Chain {
         }
         Ok(())
     }
+}
+
+fn check_link(keyring: &mut Keyring, newest: &Header, next: &SignedHeader) -> Result<()> {
+    let link = next.header.check_follows(newest);
+    link.with_context(|| format!("at batch {}", next.header.batch))?;
+    keyring.introduce(newest.key_id, newest.next_key);
+    Ok(keyring.check(next).map(drop)?)
 }
 
 /// The newest entries have been checked, so what is lost of the past must not keep the ledger down.

@@ -19,7 +19,7 @@ use rootbook_follower::prover::Held;
 use rootbook_io::ReadOnlyDisk;
 use rootbook_protocol::{
     AssetList, BatchNumber, Digest, Encoded, OpenRecord, Published, Reader, Record, Secret,
-    SliceRange, Slicing, encode_slice,
+    SignedHeader, SliceRange, Slicing, encode_slice,
 };
 use rootbook_rpc::{CallError, Member, Peer, Role, Route};
 use rootbook_store::SubtreeHasher;
@@ -89,7 +89,6 @@ impl Holder {
     }
 }
 
-/// Its signature is not checked.
 pub struct Front {
     pub published: Arc<Published>,
     pub assets: Arc<AssetList>,
@@ -144,7 +143,12 @@ impl Trees {
         starts.filter(has_all).min()
     }
 
-    pub async fn front(&self, batch: BatchNumber) -> Result<Front> {
+    /// From the first follower whose header passes `check`. Another may have a damaged one, or a thief's.
+    pub async fn front(
+        &self,
+        batch: BatchNumber,
+        check: impl Fn(&SignedHeader) -> Result<()>,
+    ) -> Result<Front> {
         let holders =
             self.holders.iter().filter(|it| it.has_entries(batch) || it.saved.contains(&batch));
         first_sound(holders.collect(), Wanted::Front(batch), MOST_FRONT_BYTES, |bytes| {
@@ -153,14 +157,18 @@ impl Trees {
             let assets = AssetList::read(&mut reader)?;
             let is_sound = published.batch() == batch && published.header().slicing == self.slicing;
             ensure!(is_sound && assets.digest() == published.header().assets, "it is another's");
+            check(&published.signed)?;
             Ok(Front { published: Arc::new(published), assets: Arc::new(assets) })
         })
         .await
     }
 
     /// With the very delta that the ledger made.
-    pub async fn batch(&self, batch: BatchNumber, secret: &Secret) -> Result<Batch> {
-        let Front { published, assets } = self.front(batch).await?;
+    pub async fn batch(
+        &self,
+        Front { published, assets }: Front,
+        secret: &Secret,
+    ) -> Result<Batch> {
         let slices = stream::iter(self.slicing.all().slices())
             .map(|slice| self.delta(&published, slice, secret))
             .buffered(SLICES_AT_ONCE);

@@ -41,9 +41,12 @@ impl Restore<'_> {
         let secret = self.cluster.secret()?;
         for number in (base + 1).through(last) {
             let add = async {
-                let batch = trees.batch(number, &secret).await?;
-                self.require_no_thiefs(batch.header(), witnesses)?;
-                chain.append(batch).await
+                let check = |signed: &SignedHeader| {
+                    chain.check_next(signed)?;
+                    self.require_no_rival(&signed.header, witnesses)
+                };
+                let front = trees.front(number, check).await?;
+                chain.append(trees.batch(front, &secret).await?).await
             };
             if let Err(error) = add.await {
                 tracing::warn!("the followers do not give batch {number}: {error:#}");
@@ -54,8 +57,14 @@ impl Restore<'_> {
         Ok(None)
     }
 
-    /// A proof server may have followed a thief. The chain must later reach whatever vouches here.
-    fn require_no_thiefs(&self, header: &Header, witnesses: &Witnesses) -> Result<()> {
+    /// A follower may have followed a thief. The chain must later reach whatever vouches here.
+    fn require_no_rival(&self, header: &Header, witnesses: &Witnesses) -> Result<()> {
+        let anchored = witnesses.anchored.get(header.batch);
+        ensure!(
+            anchored.is_none_or(|anchored| anchored.header == header.hash()),
+            "the anchor has another header for batch {}",
+            header.batch
+        );
         let seen = self.cluster.seen()?.map(|seen| seen.header.batch);
         ensure!(
             Some(header.batch) <= seen.max(witnesses.anchored.newest())
@@ -77,8 +86,8 @@ impl Restore<'_> {
             self.survivors.is_none(),
             "the surviving ledger nodes cannot replay across a gap: stop them, and run this again"
         );
-        let front = trees.front(base).await?;
-        self.require_no_thiefs(front.published.header(), witnesses)?;
+        let check = |signed: &SignedHeader| self.require_no_rival(&signed.header, witnesses);
+        let front = trees.front(base, check).await?;
         let between = self.headers_before(base, chain, witnesses).await?;
         self.write_snapshot(chain, trees, &front).await?;
         chain.start_run(between, front.published).await

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_protocol::{BatchId, BatchNumber, SignedHeader};
 use rustix::process::Signal;
 
 use crate::lost_majority::kill;
@@ -85,6 +85,11 @@ fn an_open_auditors_folder_gives_every_batch_that_the_store_lacks() {
     site.rename("c/auditor-1/data/last-batches", "elsewhere");
     shell.run(&restore).fails_with("copy its data/last-batches");
     site.rename("elsewhere", "c/auditor-1/data/last-batches");
+    // A bad bit in the header of another follower's copy must not hide the sound one.
+    let mut damaged = fs::read(shell.path("c/auditor-1/data/last-batches/3")).unwrap();
+    damaged[4 + SignedHeader::BYTES - 1] ^= 1;
+    fs::create_dir_all(shell.path("c/prover-1/data/last-batches")).unwrap();
+    shell.write("c/prover-1/data/last-batches/3", damaged);
     assert_eq!(shell.run(&restore).json(0)["batch"], 5);
     ["prover-1", "auditor-1"].iter().for_each(|name| site.start(name));
     go_on(&site);
