@@ -104,7 +104,7 @@ fn an_outside_auditor_counts_once_its_parts_cover_every_slice() {
     shell.submit(BatchId(2), "kim,BTC,1").json(0);
     let fallen_back = shell.run("prove -c c kim BTC");
     assert!(fallen_back.stderr.contains("1 of the 2"), "{}", fallen_back.stderr);
-    assert_eq!(fallen_back.json(0)["batch"], 1);
+    assert_eq!(fallen_back.older_receipt()["batch"], 1);
     shell.run("auditor revoke -c c --name high").fails_with("--require");
     shell.run("auditor revoke -c c --name maker --require 1").succeeds();
     assert!(!shell.run("status -c c").succeeds().contains("maker"));

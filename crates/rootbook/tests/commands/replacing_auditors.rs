@@ -190,7 +190,7 @@ fn no_receipt_is_given_that_a_higher_demand_would_fail_once_it_is_published() {
         .fails_with("not yet cosigned");
     let fallen_back = shell.run("prove -c c 1001 BTC --trust far/trust.json");
     assert!(fallen_back.stderr.contains("batch 1, which is 1 behind"), "{}", fallen_back.stderr);
-    assert_eq!(fallen_back.json(0)["stale"], true);
+    assert_eq!(fallen_back.older_receipt()["stale"], true);
     shell.pipe(&fallen_back.stdout, "verify - --trust c").succeeds();
     shell.write("far/trust.json", shell.read("c/prover-1/trust.json"));
     let _second = shell.start("node second");

@@ -269,12 +269,25 @@ impl Ran {
     #[track_caller]
     pub fn json(&self, code: i32) -> Value {
         assert_eq!(self.code, Some(code), "{self:?}");
+        assert!(!self.has_fallen_back(), "{self:?}");
         serde_json::from_str(&self.stdout).unwrap_or_else(|error| panic!("{error}: {self:?}"))
+    }
+
+    /// An older batch's receipt is no success, unless a test asks for it here.
+    #[track_caller]
+    pub fn older_receipt(&self) -> Value {
+        assert!(self.code == Some(0) && self.has_fallen_back(), "{self:?}");
+        serde_json::from_str(&self.stdout).unwrap()
+    }
+
+    fn has_fallen_back(&self) -> bool {
+        self.stderr.contains("So this is a stale receipt")
     }
 
     #[track_caller]
     pub fn succeeds(self) -> String {
         assert_eq!(self.code, Some(0), "{self:?}");
+        assert!(!self.has_fallen_back(), "{self:?}");
         self.stdout
     }
 

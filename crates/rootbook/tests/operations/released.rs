@@ -170,7 +170,7 @@ fn auditors_of_the_release_are_fed_nothing_after_a_proven_fork_until_it_is_withd
     site.pay(1);
     shell.wait_for_node("prover-1", "ready", Some(BatchNumber(site.saved())));
     shell.run(&format!("prove -c c kim BTC --batch {}", site.saved())).fails_with("cosign");
-    let fallen_back = shell.run("prove -c c kim BTC").json(0);
+    let fallen_back = shell.run("prove -c c kim BTC").older_receipt();
     assert_eq!((&fallen_back["batch"], &fallen_back["stale"]), (&json!(forked), &json!(true)));
     for (name, _) in OUTSIDERS {
         let node = site.status().into_iter().find(|node| node["name"] == name).unwrap();
