@@ -298,6 +298,7 @@ async fn two_newer_disks_go_on_while_the_third_node_is_still_halted_on_an_old_on
 
 fn report_of(header: Option<SignedHeader>, batch: BatchNumber) -> Report {
     Report {
+        version: None,
         state: State::Ready,
         batch: Some(batch),
         root: None,
