@@ -141,3 +141,7 @@ if a leader cancels at once or cancels what it has promised, or if a deposed lea
   This was found by reading. The model takes Raft as given, so it has no old disks, and no scenario of the simulator met it.
 - Three batches to a slot need `max_unsealed = 6`. `restore` and the rollback check take that setting for how far a witness may trail, and a test of `restore` failed at once.
 - A change of members waits for the anchor to know the newest commit, so even the first would need the anchor. One scenario failed for that.
+
+## The testers' scripts on forks
+
+Eleven of them had no verdict, since their set-ups stopped at newer refusals. [A patch](runs/fork-scripts.patch) changes only those set-ups. With it they and their controls are right at `76499c28`, and they are right at `305cc392`. Nobody else has checked that patch.
