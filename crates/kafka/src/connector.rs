@@ -250,6 +250,8 @@ impl Maker<'_> {
                     return Ok(Some(Saved { id, batch, root }));
                 }
                 Outcome::Rejected(Reason::Overdraft { row }) => cutter.overdrawn(row),
+                Outcome::Rejected(reason)
+                    if reason.row().is_some_and(|row| cutter.skip_refused(row)) => {}
                 Outcome::Rejected(reason) if !is_about_another_writer(&reason) => {
                     return Err(match reason.row().and_then(|row| cutter.place_of(row)) {
                         Some(place) => Stop::BadEvent { place, cause: reason.to_string() }.into(),

@@ -390,6 +390,23 @@ fn a_bad_event_stops_it_once_all_before_it_are_saved_and_can_be_skipped() {
     }
 }
 
+/// The flag stayed on the command line while the topic was made anew, and a deposit was dropped.
+#[test]
+fn a_skip_leaves_out_no_event_that_has_stopped_nothing() {
+    let events = [("debit", "lee", -2), ("deposit", "kim", 5), ("credit", "lee", 2)];
+    let events = events.map(|(id, account, amount)| (0, event(id, &[(account, amount)])));
+    let mut world = World::new(0, vec![partition(events)], 100);
+    world.settings.skipped = "0:0-1".parse().unwrap();
+    world.ends = vec![2];
+    let mut it = world.start().unwrap();
+    (0..3).for_each(|_| world.batch(&mut it).unwrap());
+    assert_eq!(world.applied(), ["deposit"]);
+    world.ends = vec![3];
+    world.batch(&mut it).unwrap();
+    assert_eq!(world.applied(), ["credit", "debit", "deposit"]);
+    world.check_remaking();
+}
+
 #[test]
 fn an_id_is_known_for_just_its_window_whether_or_not_the_connector_is_new() {
     for (others, times) in [(4, 1), (5, 2)] {

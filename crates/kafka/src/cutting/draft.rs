@@ -82,6 +82,16 @@ impl Draft {
         self.items.push(item);
     }
 
+    /// The offsets that it has taken from a partition's queue and not skipped, in order.
+    pub fn unskipped(&self, partition: usize) -> impl Iterator<Item = u64> {
+        let is_taken = move |item: &&Item| {
+            item.place.partition == partition
+                && matches!(item.source, Source::Queue(_))
+                && item.fate != Fate::Skipped
+        };
+        self.items.iter().filter(is_taken).map(|item| item.place.offset)
+    }
+
     /// The item that has a row of the last attempt, and that row's entry.
     pub fn find_row(&self, mut row: usize) -> Option<(usize, Entry)> {
         for (at, item) in self.items.iter().enumerate() {

@@ -52,6 +52,8 @@ pub struct Settings {
     pub remembered: u64,
     /// An event that has been held for this many batches stops the connector.
     pub most_held_batches: u64,
+    /// Only an event that is bad, lost, or held since before this start is left out. The flag may have
+    /// outlived its topic, and then names other events.
     pub skipped: Places,
 }
 
@@ -207,6 +209,7 @@ impl Cutter {
             let is_first = self.draft.items.is_empty();
             let fate = match self.judge(place, record, most_rows) {
                 Ok(fate) => fate,
+                Err(_) if self.settings.skipped.contains(place) => Fate::Skipped,
                 Err(stop) if is_first => return Err(stop),
                 // What came before it is saved first.
                 Err(_) => return Ok(Room::Full),
@@ -226,9 +229,6 @@ impl Cutter {
     }
 
     fn judge(&self, place: Place, record: &Record, most: usize) -> Result<Fate, Stop> {
-        if self.settings.skipped.contains(place) {
-            return Ok(Fate::Skipped);
-        }
         let event = record.event.as_ref();
         let event = event.map_err(|cause| Stop::BadEvent { place, cause: cause.clone() })?;
         let first = self.window.checksum_of(event.id);
@@ -294,7 +294,14 @@ impl Cutter {
             };
             assert!(cut.from <= cut.to, "a batch closes only once the last cut is reached");
             for run in self.settings.skipped.of(partition).runs() {
-                cut.left_out.insert(run.start.max(cut.from)..run.end.min(cut.to));
+                let mut rest = run.start.max(cut.from)..run.end.min(cut.to);
+                for offset in self.draft.unskipped(partition) {
+                    if rest.contains(&offset) {
+                        cut.left_out.insert(rest.start..offset);
+                        rest.start = offset + 1;
+                    }
+                }
+                cut.left_out.insert(rest);
             }
             partitions.push(cut);
         }
@@ -317,7 +324,7 @@ impl Cutter {
             // By the last cut, and not by the holds, so that an event that was not found is not dropped.
             for offset in last.held.iter() {
                 let place = Place { partition, offset };
-                if self.settings.skipped.contains(place) {
+                if self.settings.skipped.contains(place) && !self.holds.contains_key(&place) {
                     continue;
                 } else if !self.holds.contains_key(&place) {
                     return Err(Stop::Lost { partition, first: offset, last: offset });
@@ -351,6 +358,17 @@ impl Cutter {
         if self.draft.rejections > MOST_REJECTIONS {
             self.give_back(count / 2);
         }
+    }
+
+    /// Takes the event with a row that the ledger refuses out of the closed batch, if it may be skipped.
+    pub fn skip_refused(&mut self, row: u32) -> bool {
+        let Some((at, _)) = self.draft.find_row(row as usize) else { return false };
+        let item = &mut self.draft.items[at];
+        let may_skip = self.settings.skipped.contains(item.place);
+        if may_skip {
+            item.fate = Fate::Skipped;
+        }
+        may_skip
     }
 
     /// Takes all but the first `kept` items out of the closed batch.

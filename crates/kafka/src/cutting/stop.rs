@@ -13,7 +13,8 @@ pub enum Stop {
     TooLarge { place: Place, rows: usize, most: usize },
     #[error(
         "{place}: it would overdraw a balance, and no credit has come to cover it. \
-         Start again once one is in the topic. {}",
+         Start again once one is in the topic. The fault may be a smaller debit of that balance that \
+         came with it, so check that first. {}",
         skipping(place)
     )]
     NeverCovered { place: Place },

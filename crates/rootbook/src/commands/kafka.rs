@@ -49,7 +49,7 @@ pub struct Kafka {
     /// Each partition's first offset that the books as of --after lack, as in 0:17,1:0 [default: 0]
     #[arg(long, value_name = "OFFSETS", requires = "after", value_parser = parse_offsets)]
     from: Option<Box<[u64]>>,
-    /// Leave out the events at these partitions and offsets, as in 0:17,2:100-199
+    /// Leave out the events here that would stop it, as in 0:17,2:100-199
     #[arg(long, value_name = "OFFSETS")]
     skip: Option<Places>,
     /// Drop an event whose id is among any partition's last N offsets. Each takes about 70 bytes
