@@ -11,7 +11,7 @@ use rootbook_client::status::status;
 use rootbook_io::{Retry, reached};
 use rootbook_ledger::{NewLog, Slot, Status, SuccessionOrder, Survivors};
 use rootbook_protocol::{BatchNumber, Encoded, Published};
-use rootbook_rpc::{NodeStatus, Peer, Role, Route, State};
+use rootbook_rpc::{NodeStatus, Peer, Role, Route, State, Transport};
 use tokio::time::sleep_until;
 
 use super::{RETRY_PAUSE, Restore, Restored, RestoredAs, Round};
@@ -20,6 +20,8 @@ use crate::anchored::AnchoredBatches;
 use crate::chain::Chain;
 use crate::survivors::stays;
 
+/// An empty node joins for as long as it fetches its tree.
+const OTHERS_PATIENCE: Duration = Duration::from_secs(5);
 /// A survivor that has restarted must first load its tree.
 const START_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -149,6 +151,7 @@ impl Restore<'_> {
                 node.leader && node.state == State::Ready && node.batch >= newest
             };
             if let Some(leader) = nodes.iter().find(takes_batches) {
+                self.dismiss_at_the_others(&transport).await;
                 return Ok(transport.peer(&leader.name));
             } else if !self.restoring.absent.is_empty() {
                 // The operator has given this word already.
@@ -158,6 +161,20 @@ impl Restore<'_> {
                 bail!(
                     "the lost nodes are given up, but the others take no batch yet: `rootbook status` says what they wait for"
                 );
+            }
+        }
+    }
+
+    /// A node takes a dismissal only while it waits for that witness, which may be later than the leader did.
+    async fn dismiss_at_the_others(&self, transport: &Transport) {
+        let is_joining = |it: &NodeStatus| it.role == Role::Ledger && it.state == State::Joining;
+        let mut retry = Retry::every(RETRY_PAUSE).within(OTHERS_PATIENCE);
+        while !self.restoring.absent.is_empty()
+            && status(transport).await.nodes.iter().any(is_joining)
+        {
+            let _none_is_awaited = self.cluster.dismiss(&self.restoring.absent).await;
+            if !retry.again().await {
+                break;
             }
         }
     }
