@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::ledger::{BOUND, Ledger};
 
 #[tokio::test(start_paused = true)]
-async fn a_proof_of_several_entries_takes_four_round_trips_or_five_until_its_batch_is_packed() {
+async fn a_proof_of_several_entries_takes_four_round_trips_whether_or_not_its_batch_is_packed() {
     let ledger = Ledger::around_the_bound(1, 2, 40);
     let memory = MemoryStore::new(0);
     let store = ledger.open(memory.objects());
@@ -23,5 +23,5 @@ async fn a_proof_of_several_entries_takes_four_round_trips_or_five_until_its_bat
         past.answer(&tags).await.unwrap();
         round_trips.push(start.elapsed().as_secs());
     }
-    assert_eq!(round_trips, [4, 4, 5]);
+    assert_eq!(round_trips, [4, 4, 4]);
 }
