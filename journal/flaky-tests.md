@@ -100,8 +100,18 @@ Syncs that were delayed by up to 130 ms did not make it fail. One core that it s
 
 ## Roots beside proofs on a MinIO of four
 
-`roots_go_on_beside_proofs_on_a_minio_of_four` passed in one whole run and failed in the next, with a median root of 4.7 s against its limit of 3. It started with the heaviest tests, at a load of about 160.
+`roots_go_on_beside_proofs_on_a_minio_of_four` passed in one whole run and failed in the next, with a median root of 4.7 s against its limit of 3. It started with the heaviest tests, and `uptime` gave a load of 160 soon after. 23 of its 24 roots were late, and 1,725 of 12,000 proofs said `stale`.
 
 The steps that touch no bucket were slow too: the leader's seal took 291 ms at the median and 3.5 s at worst, and the lead changed hands. The slot took about 730 ms more, so batches queued. Roots did not stop, as they did before the fix.
 
 It now runs alone, with its limits and its load unchanged. **A share of the product is not ruled out.** A write that takes over 150 ms has its slot read, and on MinIO a reader makes a writer sleep. A control without proofs on an equally slow MinIO would settle that.
+
+Later in that run, at a load of about 140, two clusters side by side gave median roots of 52 ms with proofs and 44 without, and no late root. So load alone does not bring it on. A reviewer found the test as strict for the old fault, but objected to running it alone before it is shown wrong, and asks for a loaded test that compares both. That is still owed.
+
+## A follower that was named absent
+
+`a_follower_that_is_named_absent_need_not_be_dismissed_too` failed once, and had found a race in the product. `restore` returned as soon as the leader was ready. A ledger node takes a dismissal only while it waits for that witness, and the other two began to wait later. It now goes on dismissing for up to 5 s while any ledger node is joining. The test is unchanged.
+
+## A backup that died of a signal
+
+In `a_first_backup_that_was_killed_as_it_began_can_be_repeated`, `backup` once printed its right refusal and then ended by a signal. The kernel logged no segmentation fault, and nothing more was printed. **The cause is not known.** Process ids wrapped within minutes on that machine, so another test may have signalled a stale one. `Ran` does not record which signal it was.

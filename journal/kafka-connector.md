@@ -74,3 +74,4 @@ The ledger was on the same machine. Since batches are not pipelined, a far ledge
 
 - **A `--skip` that outlived its topic dropped a sound event of the new one.** It now leaves out only an event that is bad, lost, or held since before the start. Refusing it beside `--after` would not do, since a first event may be bad. The test is `a_skip_leaves_out_no_event_that_has_stopped_nothing`.
 - **The largest debit is held back, though a later and smaller one may be the overdraft.** This is open. Holding the latest first blames good events behind a bad one, and a trial that passes is saved, so no search can find the prefix that is covered. The ledger's rejection should name every overdrawn entry with its shortfall. That would also end the crawl of 20 early debits a second.
+- **A stale `--skip` still drops a debit that is held across a restart or takeover.** A reviewer found that by reading, and it is open. The flag should name the event's checksum as well as its offset.

@@ -57,6 +57,6 @@ With a MinIO of four, proofs still go with slower roots here. How much of that i
 
 ## What is left
 
-- Measure on separate machines, and over sites.
+- Measure at full size, and over sites. [A smaller run on separate machines](runs/minio-of-four-on-machines.md) had roots go on.
 - A proof that comes during a slow write waits for it, for up to about 200 ms. It could go once the create is answered, before the tag, if that is shown safe across MinIO's power cut.
 - `require_open` and the followers' watch still read the next slot a few times a second, whatever users do.
