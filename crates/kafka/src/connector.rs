@@ -242,6 +242,11 @@ impl Maker<'_> {
                 Some(time) => from_the_ledger(self.exchange, batch.close_at(time)).await,
                 None => from_the_ledger(self.exchange, batch.close()).await,
             };
+            if let Outcome::Unknown { cause } = &outcome {
+                warn!("id {id} may or may not be saved, and the ledger will say: {cause}");
+                sleep(PERIOD).await;
+                return Ok(None);
+            }
             let mut cutter = self.shared.cutter.lock();
             match outcome {
                 Outcome::Saved { batch, root } => {
@@ -258,13 +263,7 @@ impl Maker<'_> {
                         None => anyhow!("id {id} was rejected: {reason}. It had {cut}").into(),
                     });
                 }
-                Outcome::Rejected(_) => return Ok(None),
-                Outcome::Unknown { cause } => {
-                    warn!("id {id} may or may not be saved, and the ledger will say: {cause}");
-                    drop(cutter);
-                    sleep(PERIOD).await;
-                    return Ok(None);
-                }
+                Outcome::Rejected(_) | Outcome::Unknown { .. } => return Ok(None),
             }
             batch = open();
             cutter.rows().for_each(|row| push(&mut batch, row));
