@@ -115,3 +115,7 @@ Later in that run, at a load of about 140, two clusters side by side gave median
 ## A backup that died of a signal
 
 In `a_first_backup_that_was_killed_as_it_began_can_be_repeated`, `backup` once printed its right refusal and then ended by a signal. The kernel logged no segmentation fault, and nothing more was printed. **The cause is not known.** Process ids wrapped within minutes on that machine, so another test may have signalled a stale one. `Ran` does not record which signal it was.
+
+## A rejection whose answer was lost
+
+Seed 85 of `search --members` began to fail when other changes shifted it: a batch was saved 4.7 s late. A cut of 98 ms had dropped the body of an answer that rejected a batch. The client took an answer for lost once the leader had saved its id, and a rejection saves none, so it waited out the attempt's 20 s. That code had not changed since `76499c28`. The client now also compares the leader's ticket with the one that the status line announced. The seed is its test.

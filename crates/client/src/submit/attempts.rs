@@ -213,10 +213,14 @@ impl Submit {
         };
         let (id, name, progress) = (self.id, self.name, self.place.progress.clone());
         let has_status = AtomicBool::new(false);
-        // A leader reads a request until it gives the status line, and answers as it saves the id.
-        let is_lost = |last_id: Option<BatchId>| {
+        let next_ticket = OnceLock::new();
+        // A leader reads a request until it gives the status line, and answers as it decides the close.
+        // A rejection saves no id, so only the ticket shows that.
+        let is_lost = |last_id: Option<BatchId>, ticket: u64| {
             let is_repeat = leader.ticket.last_id.max(progress.borrow().last_id) >= Some(id);
-            !has_status.load(Relaxed) || (!is_repeat && last_id >= Some(id))
+            let is_decided =
+                last_id >= Some(id) || next_ticket.get().is_some_and(|it| ticket >= *it);
+            !has_status.load(Relaxed) || (!is_repeat && is_decided)
         };
         let overdue = async {
             outbox.closed.cancelled().await;
@@ -226,7 +230,7 @@ impl Submit {
         };
         let answer = tokio::select! {
             biased;
-            answer = self.send(leader, releases_next, &has_status) => answer,
+            answer = self.send(leader, releases_next, &has_status, &next_ticket) => answer,
             successor = shared.finder.successor(leader, outbox.closed.cancelled()) => return Step::With(successor),
             () = overdue => Err(CallError::TimedOut),
         };
@@ -291,6 +295,7 @@ impl Submit {
         leader: &Leader,
         releases_next: bool,
         has_status: &AtomicBool,
+        next_ticket: &OnceLock<u64>,
     ) -> Result<Answer, CallError> {
         let (frames, queued) = unbounded();
         let call =
@@ -307,6 +312,10 @@ impl Submit {
             reply = call.send() => reply?,
         };
         has_status.store(true, Relaxed);
+        let announced = reply.headers().get(NEXT_TICKET_HEADER);
+        if let Some(ticket) = announced.and_then(|it| it.to_str().ok()?.parse().ok()) {
+            next_ticket.get_or_init(|| ticket);
+        }
         if let Some(keeper) = self.shared.finder.keeper.get() {
             keeper.clone().expect_header();
         }
@@ -378,17 +387,17 @@ async fn until_overdue(
     leader: &Leader,
     name: SubmitName,
     check_every: Duration,
-    is_lost: impl Fn(Option<BatchId>) -> bool,
+    is_lost: impl Fn(Option<BatchId>, u64) -> bool,
 ) {
     let mut read_at = Instant::now();
     loop {
         sleep(check_every).await;
-        let Ticket { term, reading, last_id, .. } = shared.finder.find(NO_ID).await.ticket;
+        let Ticket { term, reading, last_id, ticket, .. } = shared.finder.find(NO_ID).await.ticket;
         if term != leader.term() {
             return;
         } else if reading.contains(&name) {
             read_at = Instant::now();
-        } else if is_lost(last_id) || read_at.elapsed() >= shared.settings.attempt_timeout {
+        } else if is_lost(last_id, ticket) || read_at.elapsed() >= shared.settings.attempt_timeout {
             return;
         }
     }
