@@ -119,3 +119,7 @@ In `a_first_backup_that_was_killed_as_it_began_can_be_repeated`, `backup` once p
 ## A rejection whose answer was lost
 
 Seed 85 of `search --members` began to fail when other changes shifted it: a batch was saved 4.7 s late. A cut of 98 ms had dropped the body of an answer that rejected a batch. The client took an answer for lost once the leader had saved its id, and a rejection saves none, so it waited out the attempt's 20 s. That code had not changed since `76499c28`. The client now also compares the leader's ticket with the one that the status line announced. The seed is its test.
+
+## A harmed batch between two runs
+
+Seed 11 of `search --history` began to fail when other changes shifted it: the object of batch 46 was "not mended". A restore had brought batches 0 to 36 back from a backup, below a run that goes on from 68. So 46 was in neither run, and the check, which knew only the lowest floor, demanded an object that nothing keeps. It now passes over the object of a batch that the policy does not keep. Every kept batch must still be mended and rebuilt.
