@@ -1,6 +1,6 @@
 # A batch that a restore brought back had no receipt for users
 
-**Status:** fixed, while an auditor can sign it again
+**Status:** fixed
 
 **Found by** a model that checked the promises from outside. Simulator seeds 9203105 and 9204371 are this, and had been listed as a possible loss.
 
@@ -12,6 +12,8 @@
 
 **Set aside** Leaving expired batches out of each new coverage. The last one may be ten minutes older than the sweep, so the race would stay.
 
-**Left** If every auditor that signed such a batch has since lost its disk, its cosignatures are on no disk. The answer is then 503 for good.
+**The first fix was half of it.** If every auditor that signed such a batch had since lost its disk, the answer stayed 503 for good, as seed 11 of `--history` then showed. The old coverages made the
+retention's own work look like a loss, and a server gives no proof while cosignatures may be lost. So a restore now also puts a coverage ahead of those, which ends the search for early cosigners.
+Users get the proof, with whatever cosignatures there are. If those are too few, it does not verify as cosigned: nothing can bring back what the retention deleted and no backup had.
 
 **Test** `batches_that_come_back_are_not_taken_for_cosigned` in `crates/archive/tests/history/regaining.rs`.

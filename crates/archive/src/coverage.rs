@@ -224,6 +224,30 @@ impl HistoryStore {
         self.put_coverage(last + 1, &coverage).await
     }
 
+    /// For batches that come back. Their packs went with them, though later coverages list them still.
+    ///
+    /// This puts one ahead of those, which knows nothing and so ends the search for early cosigners.
+    pub(crate) async fn excuse_cosignatures(
+        &self,
+        regained: &[RangeInclusive<BatchNumber>],
+        newest: BatchNumber,
+    ) -> Result<(), HistoryError> {
+        let Some((_, mut coverage)) = self.coverage(newest).await? else { return Ok(()) };
+        coverage.known_from = BatchNumber::MAX;
+        regained.iter().for_each(|batches| coverage.forget(*batches.start()..*batches.end() + 1));
+        for batches in regained {
+            // The last group may never have been swept, and then has coverages of its own.
+            let last_group = batches.end().round_down(Name::COSIGNED_BATCHES);
+            let before_it = (last_group > *batches.start()).then(|| last_group - 1);
+            for batch in before_it.into_iter().chain([*batches.end()]) {
+                let mut excuse = coverage.clone();
+                excuse.forget(batch..BatchNumber::MAX);
+                self.put_coverage(batch, &excuse).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whose cosignatures of `batch` the packs had soon after it.
     pub(crate) async fn early_cosigners(
         &self,
@@ -242,6 +266,9 @@ impl HistoryStore {
             let runs =
                 coverage.all_runs().filter(|&(_, first, last)| first <= batch && batch <= last);
             cosigners.extend(runs.map(|(cosigner, ..)| cosigner));
+            if coverage.known_from == BatchNumber::MAX {
+                break;
+            }
         }
         Ok(cosigners)
     }

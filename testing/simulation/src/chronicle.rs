@@ -151,6 +151,10 @@ impl Chronicle {
         Ok(())
     }
 
+    pub fn highest_floor(&self) -> u64 {
+        self.editions.values().map(Policy::floor).max().unwrap_or(0)
+    }
+
     fn note_batches(&mut self, objects: &BTreeMap<String, Bytes>) {
         let names = objects.keys().filter(|name| name.starts_with(BATCHES));
         self.stored.extend(names.filter_map(|name| number_of(name)));

@@ -33,7 +33,8 @@ pub async fn require_whole(world: &World, asker: &Process) -> Result<()> {
     let cluster = asker.cluster()?;
     let head = world.observer.lock().head();
     let policy = world.chronicle().policy.clone();
-    require_mended(world, policy.floor(), |batch| policy.keeps(batch))?;
+    let highest_floor = world.chronicle().highest_floor();
+    require_mended(world, policy.floor(), |batch| batch <= highest_floor && !policy.keeps(batch))?;
     require_headers(world, head)?;
     let kept = Vec::from_iter((0..=head).filter(|&batch| policy.keeps(batch)));
     let owed = require_cosignatures(world, &cluster.trust()?, &kept)?;
@@ -96,10 +97,11 @@ pub async fn rebuild(world: &World, past: &Past, batch: u64) -> Result<()> {
 
 /// A block that the floor has cut has lost some of what it was made from. A restore that brings
 /// older batches back lowers the floor, and those that it does not bring back stay expired.
-fn require_mended(world: &World, floor: u64, keeps: impl Fn(u64) -> bool) -> Result<()> {
+fn require_mended(world: &World, floor: u64, stays_expired: impl Fn(u64) -> bool) -> Result<()> {
     for name in world.store.with_wounds(|wounds, place| wounds.unmended(place)) {
         let first = if name.starts_with(BATCHES) { number_of(&name) } else { block_of(&name) };
-        let has_expired = |first| first <= floor || (name.starts_with(BATCHES) && !keeps(first));
+        let has_expired =
+            |first| first <= floor || (name.starts_with(BATCHES) && stays_expired(first));
         ensure!(first.is_some_and(has_expired), "{name} is not mended");
     }
     Ok(())

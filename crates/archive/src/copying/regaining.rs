@@ -129,6 +129,8 @@ impl Copier {
         if wanted.is_empty() {
             return Ok(Ok(Vec::new()));
         }
+        let coming_back = joined.policy.batches_not_in(&store.policy, joining.own_end);
+        store.store.excuse_cosignatures(&coming_back, store.last_batch().await?).await?;
         let backup = Box::new(Policy::clone(&joined.policy));
         let regained =
             match self.to.change(&Command::Regain { backup, last: joining.own_end }).await? {

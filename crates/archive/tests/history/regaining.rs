@@ -335,4 +335,9 @@ async fn batches_that_come_back_are_not_taken_for_cosigned() {
     let unlisted =
         Vec::from_iter(all.beyond(&Coverage::from_iter(coverage.beyond(&Coverage::default()))));
     assert_eq!(unlisted, [(cosigner, BASE..=coverage.known_from - 1)]);
+
+    // A doubt would deny users even the proof, for good if those auditors cannot sign again.
+    assert_eq!(store.cosignatures(BASE + 1).await.doubt, None, "the retention took them");
+    let kept = site.stored() - 1;
+    assert_eq!(store.cosignatures(kept).await.doubt, Some(HistoryError::LostCosignatures(kept)));
 }
