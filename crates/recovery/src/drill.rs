@@ -9,11 +9,12 @@ use crate::chain::Chain;
 use crate::place::Held;
 use crate::redo::Redo;
 use crate::restore::{Restoring, stored_rosters};
+use crate::trees::Trees;
 use crate::{Backup, Recovery, Restored, RestoredAs};
 
 impl Recovery {
-    /// Rebuilds the anchor's newest batch, or a later one, from the store and the relays. A backup
-    /// must also give its own newest root with no help.
+    /// Rebuilds the anchor's newest batch, or a later one, from the store, the relays and the followers.
+    /// A backup must also give its own newest root with no help.
     pub async fn drill(&self, restoring: Restoring) -> Result<Restored> {
         let anchor = self.anchor()?;
         let last = last_slot(&anchor).await?;
@@ -35,12 +36,19 @@ impl Recovery {
         let unfiled = goal.saturating_sub(lost_batches.len() as u64);
         let _the_store_may_have_them_by_now = chain.fetch(&feed, unfiled, *patience).await;
         chain.read_on().await?;
+        if chain.newest().batch() < unfiled {
+            // The anchor is held against the whole chain below.
+            Trees::find(self)
+                .await?
+                .lengthen(&mut chain, unfiled, &self.secret()?, |_| Ok(()))
+                .await;
+        }
         let own = chain.newest().batch();
         let anchored =
             AnchoredBatches::read(&anchor, &last, own.min(goal), lost_batches.len()).await?;
         ensure!(
             own >= unfiled,
-            "the anchor knows of batch {goal}, but the store and the relays end at batch {own}. A restore would need a ledger node's disk, or the files{}",
+            "the anchor knows of batch {goal}, but the store, the relays and the followers end at batch {own}. A restore would need a ledger node's disk, or the files{}",
             anchored.ids_after(chain.newest().header())
         );
         let lost = &lost_batches[lost_batches.len() - goal.saturating_since(own) as usize..];

@@ -513,6 +513,9 @@ impl Restore<'_> {
                 witnesses.awaited = witnesses.awaited.despite_an_anchor(&self.cluster.roster()?);
             }
             if witnesses.awaited.is_nobody() {
+                if !anchored.is_all {
+                    witnesses.headers.extend(self.saved_headers(newest)?);
+                }
                 witnesses.anchored = anchored;
                 let given = self.restoring.headers.iter().map(|one| ("--headers".to_owned(), *one));
                 witnesses.headers.extend(given);

@@ -16,13 +16,15 @@ use rootbook_admin::Cluster;
 use rootbook_feed::Batch;
 use rootbook_follower::LastBatches;
 use rootbook_follower::prover::Held;
-use rootbook_io::ReadOnlyDisk;
+use rootbook_io::{ReadOnlyDisk, reached};
 use rootbook_protocol::{
-    AssetList, BatchNumber, Digest, Encoded, OpenRecord, Published, Reader, Record, Secret,
+    AssetList, BatchNumber, Digest, Encoded, Header, OpenRecord, Published, Reader, Record, Secret,
     SignedHeader, SliceRange, Slicing, encode_slice,
 };
 use rootbook_rpc::{CallError, Member, Peer, Role, Route};
 use rootbook_store::SubtreeHasher;
+
+use crate::chain::Chain;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 /// The server reads a whole slice from its disk first.
@@ -109,15 +111,13 @@ impl Trees {
             let held = held_by(&peer).await.ok()?;
             Some(holder(member, Way::Call(peer), held))
         };
-        let read = |member: &Member| {
-            let data = ReadOnlyDisk::unlocked(&cluster.folder(&member.name).data());
-            let folder = LastBatches::on(Arc::new(data));
+        let read = |(member, folder): (Member, LastBatches)| {
             let saved = folder.batches().ok()?;
-            Some(holder(member, Way::Folder(folder), Held { batches: None, saved }))
+            Some(holder(&member, Way::Folder(folder), Held { batches: None, saved }))
         };
         let called = join_all(roster.with_role(Role::Prover).map(ask)).await;
-        let open = roster.with_role(Role::Prover).chain(roster.with_role(Role::OpenAuditor));
-        let holders = called.into_iter().chain(open.map(read)).flatten().collect();
+        let folders = saved_batches(cluster)?.into_iter().map(read);
+        let holders = called.into_iter().chain(folders).flatten().collect();
         Ok(Self { slicing, holders })
     }
 
@@ -143,6 +143,31 @@ impl Trees {
         starts.filter(has_all).min()
     }
 
+    /// Brings `chain` as near to `last` as the followers' deltas reach, with headers that pass `check`.
+    pub async fn lengthen(
+        &self,
+        chain: &mut Chain,
+        last: BatchNumber,
+        secret: &Secret,
+        check: impl Fn(&Header) -> Result<()>,
+    ) {
+        for number in (chain.newest().batch() + 1).through(last) {
+            let add = async {
+                let check = |signed: &SignedHeader| {
+                    chain.check_next(signed)?;
+                    check(&signed.header)
+                };
+                let front = self.front(number, check).await?;
+                chain.append(self.batch(front, secret).await?).await
+            };
+            if let Err(error) = add.await {
+                tracing::warn!("the followers do not give batch {number}: {error:#}");
+                break;
+            }
+            reached!("restore: takes a delta from the proof servers' trees");
+        }
+    }
+
     /// From the first follower whose header passes `check`. Another may have a damaged one, or a thief's.
     pub async fn front(
         &self,
@@ -164,11 +189,7 @@ impl Trees {
     }
 
     /// With the very delta that the ledger made.
-    pub async fn batch(
-        &self,
-        Front { published, assets }: Front,
-        secret: &Secret,
-    ) -> Result<Batch> {
+    async fn batch(&self, Front { published, assets }: Front, secret: &Secret) -> Result<Batch> {
         let slices = stream::iter(self.slicing.all().slices())
             .map(|slice| self.delta(&published, slice, secret))
             .buffered(SLICES_AT_ONCE);
@@ -208,6 +229,17 @@ impl Trees {
         )
         .await
     }
+}
+
+/// The deltas that followers keep, as far as their folders are in the cluster's.
+pub fn saved_batches(cluster: &Cluster) -> Result<Vec<(Member, LastBatches)>> {
+    let roster = cluster.transport()?.roster();
+    let open = roster.with_role(Role::Prover).chain(roster.with_role(Role::OpenAuditor));
+    let saved = |member: &Member| {
+        let data = ReadOnlyDisk::unlocked(&cluster.folder(&member.name).data());
+        (member.clone(), LastBatches::on(Arc::new(data)))
+    };
+    Ok(open.map(saved).collect())
 }
 
 async fn held_by(prover: &Peer) -> Result<Held, CallError> {

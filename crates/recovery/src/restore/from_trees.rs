@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use rootbook_archive::Life;
 use rootbook_feed::MAX_HEADERS;
+use rootbook_follower::LastBatches;
 use rootbook_follower::auditor::kept_header;
-use rootbook_io::{ReadOnlyDisk, reached};
-use rootbook_protocol::{BatchNumber, Header, SignedHeader};
+use rootbook_io::ReadOnlyDisk;
+use rootbook_protocol::{BatchNumber, Encoded, Header, Published, Reader, SignedHeader};
+use rootbook_rpc::Member;
 
 use super::Restore;
 use crate::chain::{Chain, own_keys};
-use crate::trees::{Front, Trees};
+use crate::trees::{Front, Trees, saved_batches};
 use crate::witnesses::Witnesses;
 
 const COPY_A_FOLDER: &str = ". An open auditor or a stopped proof server may have it: copy its data/last-batches to the same place in its folder here";
@@ -38,23 +40,27 @@ impl Restore<'_> {
         } else if base > own {
             self.cross_gap(chain, &trees, base, witnesses).await?;
         }
-        let secret = self.cluster.secret()?;
-        for number in (base + 1).through(last) {
-            let add = async {
-                let check = |signed: &SignedHeader| {
-                    chain.check_next(signed)?;
-                    self.require_no_rival(&signed.header, witnesses)
-                };
-                let front = trees.front(number, check).await?;
-                chain.append(trees.batch(front, &secret).await?).await
-            };
-            if let Err(error) = add.await {
-                tracing::warn!("the followers do not give batch {number}: {error:#}");
-                break;
-            }
-            reached!("restore: takes a delta from the proof servers' trees");
-        }
+        let check = |header: &Header| self.require_no_rival(header, witnesses);
+        trees.lengthen(chain, last, &self.cluster.secret()?, check).await;
         Ok(None)
+    }
+
+    /// The newest header of each follower's `last-batches` that is here, if it is past `newest`.
+    ///
+    /// An anchor that is too new cannot say that those were published, and the follower may be lost.
+    pub(super) fn saved_headers(&self, newest: BatchNumber) -> Result<Vec<(String, SignedHeader)>> {
+        let keyring = own_keys(self.cluster, &self.cluster.trust()?)?;
+        let is_signed = |signed: &SignedHeader| {
+            keyring.check(signed).is_ok() && !keyring.is_stolen(signed.header.key_id)
+        };
+        let newest_in = |(member, saved): (Member, LastBatches)| {
+            let later = saved.batches().ok()?.split_off(&(newest + 1));
+            let front = |batch| Published::read(&mut Reader::new(&saved.front(batch).ok()?)).ok();
+            let signed =
+                later.into_iter().rev().filter_map(front).map(|it| it.signed).find(is_signed)?;
+            Some((format!("{}'s data/last-batches", member.name), signed))
+        };
+        Ok(saved_batches(self.cluster)?.into_iter().filter_map(newest_in).collect())
     }
 
     /// A follower may have followed a thief. The chain must later reach whatever vouches here.

@@ -39,6 +39,7 @@ fn the_deltas_of_the_latest_batches_come_back_from_proof_servers_with_key_ranges
         site.set_saved(id);
     }
     lose_all_after_batch_1(&site);
+    assert_eq!(shell.run("restore -c c --drill --json --timeout 1").json(0)["batch"], 4);
     let said = shell.run(&RESTORE.replace("--json", "--last-saved-id 3")).succeeds();
     assert!(said.contains("batch 4 (") && said.contains("after id 3 were saved too"), "{said}");
     go_on(&site);
@@ -93,6 +94,33 @@ fn an_open_auditors_folder_gives_every_batch_that_the_store_lacks() {
     assert_eq!(shell.run(&restore).json(0)["batch"], 5);
     ["prover-1", "auditor-1"].iter().for_each(|name| site.start(name));
     go_on(&site);
+}
+
+/// A new anchor knows of no batch, and to sign these again would fork the history.
+#[test]
+fn copied_last_batches_are_not_passed_over_when_the_anchor_is_lost_too() {
+    let site = Site::running(&format!("{SMALL} --anchor apart"));
+    let shell = &site.shell;
+    site.pay(4);
+    site.wait_until_stored();
+    eventually("it has saved them", || shell.path("c/auditor-1/data/last-batches/4").exists());
+    site.lose_ledger("lost");
+    kill(&site, &["relay-1", "prover-1", "auditor-1"]);
+    site.rename("c/auditor-1/data/last-batches", "copied");
+    for gone in ["c/relay-1/data", "c/prover-1/data", "c/auditor-1/data", "apart"] {
+        fs::remove_dir_all(shell.path(gone)).unwrap();
+    }
+    fs::remove_file(shell.path("c/exchange/seen")).unwrap();
+    site.unstore_after(1);
+    fs::create_dir(shell.path("c/auditor-1/data")).unwrap();
+    site.rename("copied", "c/auditor-1/data/last-batches");
+    shell.run("anchor found -c c --lost --gone apart --anchor second").succeeds();
+
+    let restore = RESTORE.replace("relay-1,", "relay-1,prover-1,");
+    site.rename("c/auditor-1/data/last-batches/2", "second-batch");
+    shell.run(&restore).fails_with("auditor-1's data/last-batches knows of batch 4");
+    site.rename("second-batch", "c/auditor-1/data/last-batches/2");
+    assert_eq!(shell.run(&restore).json(0)["batch"], 4);
 }
 
 #[test]
