@@ -2,7 +2,7 @@
 
 These notes record each design decision: the problem, what was tried, and what failed. They describe the code as it was when they were written.
 [The manual](../docs/design.md) describes it as it is.
-[`bugs/`](bugs/) has a file for each bug that testers found after `dcf91ee`, with its cause and its fix, or why it is still open.
+[`bugs/`](bugs/) has a file for each bug that testers found after `dcf91ee`, with its cause and its fix, or why it is still open. [`releases.md`](releases.md) lists what each earlier release added and fixed.
 
 ## The commitment
 
