@@ -317,6 +317,7 @@ fn a_drill_reaches_the_root_beside_a_running_ledger_and_changes_nothing() {
     let root = shell.run("status -c c --json").json(0)["root"].clone();
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
     site.unstore_after(site.saved() - 1);
+    site.lose_last_batches();
     shell.write("pay.csv", PAYMENT);
 
     let listing = || tool(&site, "find", &["c", "b", "-printf", "%p %s %T@\n"]);
