@@ -885,6 +885,15 @@ components:
       properties:
         outcome: {type: string, const: rejected}
         reason: {$ref: "#/components/schemas/Reason"}
+        shortfalls:
+          type: array
+          description: The first 10,000 entries that the batch overdraws. Only the attempt that was rejected has them, and no retry of it.
+          items:
+            type: object
+            required: [row, amount]
+            properties:
+              row: {$ref: "#/components/schemas/Count", description: The entry's first debit.}
+              amount: {type: string, description: "How far below zero the batch would take it, as a decimal."}
     RejectedFile:
       type: object
       description: Nothing changed, and neither this call nor any earlier one for the id can ever apply.

@@ -25,9 +25,20 @@ An id is known while its event is among a partition's last 250,000 offsets. That
 The connector knows no balances. Two things stand in for them.
 
 1. **Partitions are merged by time,** and an event waits until every other partition has a later one, or was seen to end 20 ms after it came. A backlog is then cut where the exchange's own books once stood.
-2. **The ledger's rejection names an overdrawn entry.** Its largest debit is held back, then two, then four. A held event is tried again when its entry gets a credit. All are tried together every fourth batch, since they may wait for each other.
+2. **The ledger's rejection names every overdrawn entry, with its shortfall.** With the rows that were sent, that gives the entry's balance before the batch. Its debits are then walked in the order of their times.
+   One that was covered in its turn stays, then any that fits what is left, and the rest are held back. A held event is tried again when its entry gets a credit. All are tried together every fourth batch, since they may wait for each other.
 
-Each overdrawn entry costs one rejection. After eight, each further one halves the batch, so that roots keep coming. **This is the design's limit:** with a partition that stays far behind, progress can fall to a few events a batch until its credits fit in the same batch as their debits. A rejection that listed every overdrawn entry would remove it.
+A held event takes its credits with it, so the next rejection may name further entries, and a chain of trades costs one for each link. At the third, every entry that has not been named is taken to have held the least that it can have, and the batch must pass.
+An event that is held on that doubt is tried again in the next batch, and never blamed. So no batch costs over three rejections, and a chain is worked out at three links a batch while other events pass it.
+
+| Option | 300 early debits of different accounts | Why not |
+|---|---|---|
+| The rejection names one entry. Hold its largest debit, then two, then four, and halve the batch after eight rejections | About 20 set aside a second, with later events behind them | The first design. It also blamed a covered debit of 800 for a later one of 300. |
+| Hold the latest debit first | The same | It blames good events behind a bad one. A trial that passes is saved, so no search can find the covered prefix. |
+| The rejection gives the balance of every debited entry | One rejection, for chains too | An entry that nets to zero is never read, so it costs the close more reads, and megabytes. |
+| **Shortfalls** | One rejection | Chosen. |
+
+Shortfalls are no part of the sealed result, which every checkpoint would carry. The leader keeps its own until the seal, and adds them to that one answer. If the answer is lost, the connector sends the batch again.
 
 Holding every debit that is not provably covered needs no rejection, but would hold nearly all real traffic.
 
@@ -66,12 +77,12 @@ The ledger was on the same machine. Since batches are not pipelined, a far ledge
 ## Next
 
 1. Flows: an event cannot state one yet. A rejection by a limit ends the connector with the batch's offsets, and should wait for an approval of that very cut.
-2. Have a rejection list all overdrawn entries.
-3. Run it against Apache Kafka.
-4. Metrics: lag, held events and repeats.
+2. Run it against Apache Kafka.
+3. Metrics: lag, held events and repeats.
 
 ## What a tester found
 
-- **A `--skip` that outlived its topic dropped a sound event of the new one.** It now leaves out only an event that is bad, lost, or held since before the start. Refusing it beside `--after` would not do, since a first event may be bad. The test is `a_skip_leaves_out_no_event_that_has_stopped_nothing`.
-- **The largest debit is held back, though a later and smaller one may be the overdraft.** This is open. Holding the latest first blames good events behind a bad one, and a trial that passes is saved, so no search can find the prefix that is covered. The ledger's rejection should name every overdrawn entry with its shortfall. That would also end the crawl of 20 early debits a second.
-- **A stale `--skip` still drops a debit that is held across a restart or takeover.** A reviewer found that by reading, and it is open. The flag should name the event's checksum as well as its offset.
+- **A `--skip` that outlived its topic dropped a sound event of the new one.** The first fix left out only an event that was bad, lost, or held since before the start. That still dropped a debit that was held across a restart.
+  Each stop now prints a checksum with the offset: of the record's time and bytes, or for lost offsets of the cut that they follow. A flag counts only where that fits, so the guess about why it was given is gone.
+- **The largest debit was held back, though a later and smaller one was the overdraft.** Shortfalls mended that, and the crawl with it.
+- **For `1,000` it advised `--decimal-mark`,** which it does not take. So did `stream`.

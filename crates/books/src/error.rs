@@ -170,6 +170,11 @@ pub enum Cause {
         shown(.value)
     )]
     MixedMarks { value: String, expected: char },
+    #[error(
+        "{} is ambiguous: write an amount with a decimal point, and no mark between thousands",
+        shown(.0)
+    )]
+    CommaInMessage(String),
     #[error("the amount cannot be held exactly: {0}")]
     Amount(AmountError),
     #[error("the balance {} is negative; record debt as an asset of its own", shown(.0))]

@@ -4,7 +4,9 @@ use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
-use rootbook_client::submit::{self, CloseTime, Kind, Malformed, Note, Outcome, Row, Sign};
+use rootbook_client::submit::{
+    self, CloseTime, Kind, Malformed, Note, Outcome, Row, Shortfalls, Sign,
+};
 use rootbook_protocol::{Account, Amount, Asset, BatchId};
 use tokio::time::Instant;
 
@@ -75,6 +77,11 @@ impl<K> OpenBatch<K> {
     /// Has `note` saved with the batch, for [`Exchange::last_note`] to give back.
     pub fn set_note(&mut self, note: Note) {
         self.batch.set_note(note);
+    }
+
+    /// Keep this past the close, to learn every entry that the batch overdraws.
+    pub fn shortfalls(&self) -> Shortfalls {
+        self.batch.shortfalls()
     }
 
     /// Closes the batch now, whether or not its outcome is awaited at once.

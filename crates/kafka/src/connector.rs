@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
-use crate::cutting::{Cut, Cutter, Places, Room, Settings, Stop, Summary, Unrelated};
+use crate::cutting::{Cut, Cutter, Room, Settings, Skips, Stop, Summary, Unrelated};
 use crate::shared::{Ended, Shared};
 use crate::start::{Start, how_to_start, last_cut};
 use crate::topic::Topic;
@@ -35,7 +35,7 @@ pub struct Connector {
     pub cluster: ClusterFolder,
     pub topic: Topic,
     pub start: Option<Start>,
-    pub skipped: Places,
+    pub skipped: Skips,
     /// An id is known while its event is among this many of a partition's last offsets.
     pub remembered: u64,
     /// How long a debit may wait for its credit.
@@ -238,6 +238,7 @@ impl Maker<'_> {
         loop {
             let (cut, note) = self.shared.cutter.lock().cut()?;
             batch.set_note(note);
+            let shortfalls = batch.shortfalls();
             let outcome = match self.backlog_time() {
                 Some(time) => from_the_ledger(self.exchange, batch.close_at(time)).await,
                 None => from_the_ledger(self.exchange, batch.close()).await,
@@ -254,12 +255,10 @@ impl Maker<'_> {
                     report(&summary, &cutter);
                     return Ok(Some(Saved { id, batch, root }));
                 }
-                Outcome::Rejected(Reason::Overdraft { row }) => cutter.overdrawn(row),
-                Outcome::Rejected(reason)
-                    if reason.row().is_some_and(|row| cutter.skip_refused(row)) => {}
+                Outcome::Rejected(Reason::Overdraft { .. }) => cutter.overdrawn(&shortfalls.take()),
                 Outcome::Rejected(reason) if !is_about_another_writer(&reason) => {
-                    return Err(match reason.row().and_then(|row| cutter.place_of(row)) {
-                        Some(place) => Stop::BadEvent { place, cause: reason.to_string() }.into(),
+                    return Err(match reason.row().and_then(|row| cutter.event_with(row)) {
+                        Some(event) => Stop::BadEvent { event, cause: reason.to_string() }.into(),
                         None => anyhow!("id {id} was rejected: {reason}. It had {cut}").into(),
                     });
                 }
@@ -303,10 +302,11 @@ fn report(summary: &Summary, cutter: &Cutter) {
         );
     }
     let telling_batches = WORTH_TELLING.div_duration_f64(PERIOD) as u64;
-    if let Some((place, batches)) = cutter.longest_held()
+    if let Some((event, batches)) = cutter.longest_held()
         && batches > 0
         && batches % telling_batches == 0
     {
+        let place = event.place();
         let count = cutter.held_count();
         warn!("{place}: held back, since it would overdraw a balance ({count} in all)");
     }

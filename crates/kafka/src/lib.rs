@@ -17,6 +17,6 @@ mod start;
 mod topic;
 
 pub use connector::{Connector, Saved};
-pub use cutting::{Cut, Places};
+pub use cutting::{Cut, Places, Skips};
 pub use start::Start;
 pub use topic::{Remaker, Topic};

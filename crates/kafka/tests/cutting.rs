@@ -8,8 +8,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use rootbook_exchange::{Row, Sign};
-use rootbook_kafka::cutting::{Cut, Cutter, Event, Record, Room, Settings, Stop};
+use rootbook_exchange::{Amount, Row, Shortfall, Sign};
+use rootbook_kafka::cutting::{Cut, Cutter, Event, Record, Room, Settings, Skips, Stop};
 use serde_json::json;
 
 const UNIT: u128 = 10u128.pow(18);
@@ -34,11 +34,13 @@ struct Ledger {
     notes: Vec<Vec<u8>>,
     batches: Vec<Vec<Change>>,
     rejections: usize,
+    /// How often the answer to an overdraft is that of a retry, which has no shortfalls.
+    lost_answers: f64,
 }
 
 enum Answer {
     Saved,
-    Overdraft(u32),
+    Overdraft(Vec<Shortfall>),
     Taken,
 }
 
@@ -53,11 +55,18 @@ impl Ledger {
         }
         let mut books = self.books.clone();
         rows.iter().for_each(|(entry, amount)| *books.entry(entry.clone()).or_default() += amount);
-        let overdrawn = Vec::from_iter(books.iter().filter(|(_, balance)| **balance < 0));
-        if let Some((entry, _)) = overdrawn.choose(rng) {
+        let mut overdrawn = BTreeMap::from_iter(books.iter().filter(|(_, balance)| **balance < 0));
+        let debits = (0..).zip(&rows).filter(|(_, (_, amount))| *amount < 0);
+        let mut shortfalls = Vec::from_iter(debits.filter_map(|(row, (entry, _))| {
+            let amount = Amount(overdrawn.remove(entry)?.unsigned_abs() * UNIT).into();
+            Some(Shortfall { row, amount })
+        }));
+        if !shortfalls.is_empty() {
             self.rejections += 1;
-            let row = rows.iter().position(|(other, amount)| other == *entry && *amount < 0);
-            return Answer::Overdraft(row.unwrap() as u32);
+            if rng.random_bool(self.lost_answers) {
+                shortfalls.clear();
+            }
+            return Answer::Overdraft(shortfalls);
         }
         self.books = books;
         self.notes.push(note.to_vec());
@@ -159,8 +168,8 @@ impl World {
                 it.after += 1;
                 return Ok(true);
             }
-            Answer::Overdraft(row) => {
-                it.cutter.overdrawn(row);
+            Answer::Overdraft(shortfalls) => {
+                it.cutter.overdrawn(&shortfalls);
                 it.sent = it.cutter.rows().map(change).collect();
                 it.closed = Some(it.cutter.cut()?.0);
             }
@@ -250,6 +259,7 @@ fn run(seed: u64) -> Result<World, Stop> {
     let (topic, books) = history(&mut rng);
     let most_rows = *[60, 1000].choose(&mut rng).unwrap();
     let mut world = World::new(seed, topic, most_rows);
+    world.ledger.lost_answers = *[0.0, 0.2].choose(&mut rng).unwrap();
     let whole = std::mem::replace(&mut world.ends, vec![0; world.topic.len()]);
     // Some partitions are far behind the others.
     let paces = Vec::from_iter(whole.iter().map(|_| rng.random_range(0.1..1.0)));
@@ -304,6 +314,15 @@ fn partition(events: impl IntoIterator<Item = (i64, String)>) -> Partition {
     events.into_iter().map(Some).collect()
 }
 
+fn advised(stop: &str) -> Skips {
+    stop.split("`--skip ").nth(1).unwrap().split('`').next().unwrap().parse().unwrap()
+}
+
+fn run_until_stopped(world: &mut World) -> String {
+    let mut it = world.start().unwrap();
+    (0..100).find_map(|_| world.batch(&mut it).err()).unwrap().to_string()
+}
+
 #[test]
 fn a_backlog_is_cut_in_the_order_of_its_times_and_so_is_never_rejected() {
     let leg = |n: i64| {
@@ -345,7 +364,7 @@ fn a_debit_that_is_never_covered_holds_up_no_other_until_it_stops_the_connector(
     let stop = world.batch(&mut it).unwrap_err().to_string();
     assert!(stop.starts_with("partition 0, offset 2: ") && stop.contains("--skip 0:2"), "{stop}");
 
-    world.settings.skipped = "0:2".parse().unwrap();
+    world.settings.skipped = advised(&stop);
     let mut it = world.start().unwrap();
     world.batch(&mut it).unwrap();
     assert_eq!(world.ledger.last_cut().held().count(), 0);
@@ -362,7 +381,9 @@ fn hundreds_of_early_debits_delay_no_batch_for_long_and_all_apply_once_their_cre
     let mut world = World::new(0, vec![side("debit", -1), side("credit", 1)], 10_000);
     world.ends[1] = 0;
     let mut it = world.start().unwrap();
-    (0..5).for_each(|_| world.batch(&mut it).unwrap());
+    world.batch(&mut it).unwrap();
+    assert_eq!((world.ledger.last_cut().held().count(), world.ledger.rejections), (300, 1));
+    (0..4).for_each(|_| world.batch(&mut it).unwrap());
     assert!(world.applied().is_empty());
     world.ends[1] = 300;
     world.batch(&mut it).unwrap();
@@ -382,7 +403,7 @@ fn a_bad_event_stops_it_once_all_before_it_are_saved_and_can_be_skipped() {
         assert!(stop.starts_with("partition 1, offset 1: ") && stop.contains(cause), "{stop}");
         assert_eq!(world.applied(), ["before"]);
 
-        world.settings.skipped = "1:1".parse().unwrap();
+        world.settings.skipped = advised(&stop);
         let mut it = world.start().unwrap();
         world.batch(&mut it).unwrap();
         assert_eq!(world.applied(), ["after", "before"]);
@@ -390,21 +411,65 @@ fn a_bad_event_stops_it_once_all_before_it_are_saved_and_can_be_skipped() {
     }
 }
 
-/// The flag stayed on the command line while the topic was made anew, and a deposit was dropped.
+/// The flag stayed on the command line while the topic was made anew, and an event was dropped.
 #[test]
-fn a_skip_leaves_out_no_event_that_has_stopped_nothing() {
+fn a_skip_that_has_outlived_its_topic_leaves_out_nothing() {
+    let topic = |events: [(&str, &str, i128); 3]| {
+        vec![partition(events.map(|(id, account, amount)| (0, event(id, &[(account, amount)]))))]
+    };
+    let mut old = World::new(0, topic([("a", "kim", -1), ("b", "kim", -1), ("c", "max", 1)]), 100);
+    let first = run_until_stopped(&mut old);
+    old.settings.skipped = advised(&first);
+    let second = run_until_stopped(&mut old);
+    let flag = [first, second]
+        .map(|stop| stop.split([' ', '`']).find(|it| it.contains('@')).unwrap().to_owned());
+    assert!(flag[0].starts_with("0:0@") && flag[1].starts_with("0:1@"), "{flag:?}");
+
     let events = [("debit", "lee", -2), ("deposit", "kim", 5), ("credit", "lee", 2)];
-    let events = events.map(|(id, account, amount)| (0, event(id, &[(account, amount)])));
-    let mut world = World::new(0, vec![partition(events)], 100);
-    world.settings.skipped = "0:0-1".parse().unwrap();
+    let mut world = World::new(0, topic(events), 100);
+    world.settings.skipped = flag.join(",").parse().unwrap();
     world.ends = vec![2];
-    let mut it = world.start().unwrap();
-    (0..3).for_each(|_| world.batch(&mut it).unwrap());
-    assert_eq!(world.applied(), ["deposit"]);
+    for _restart in 0..2 {
+        let mut it = world.start().unwrap();
+        (0..3).for_each(|_| world.batch(&mut it).unwrap());
+        assert_eq!(world.applied(), ["deposit"]);
+    }
     world.ends = vec![3];
+    let mut it = world.start().unwrap();
     world.batch(&mut it).unwrap();
     assert_eq!(world.applied(), ["credit", "debit", "deposit"]);
     world.check_remaking();
+}
+
+/// The largest debit was held back, the true overdraft applied, and the stop named the good event.
+#[test]
+fn the_debit_that_overdraws_is_blamed_and_none_that_was_covered_in_its_turn() {
+    for (amounts, wrong) in [([1000, -800, -300, 0], 2), ([0, -5, 10, -8], 1), ([9, -4, -6, -5], 2)]
+    {
+        let events =
+            (0..).zip(amounts).map(|(n, it)| (9 - n, event(&n.to_string(), &[("kim", it)])));
+        let mut world = World::new(0, vec![partition(events)], 100);
+        let stop = run_until_stopped(&mut world);
+        assert!(stop.starts_with(&format!("partition 0, offset {wrong}: ")), "{amounts:?}: {stop}");
+        assert_eq!(world.applied().len(), 3);
+    }
+}
+
+#[test]
+fn a_long_chain_behind_one_missing_credit_holds_up_no_other_event_and_its_head_is_blamed() {
+    let link = |n: i64| {
+        (n, event(&format!("e{n}"), &[(&format!("u{n}"), -1), (&format!("u{}", n + 1), 1)]))
+    };
+    // The last of the chain has a coin of its own.
+    let others = [(-1, event("own", &[("u19", 1)])), (999, event("deposit", &[("kim", 1)]))];
+    let topic = vec![partition((1..20).map(link)), partition([link(0)]), partition(others)];
+    let mut world = World::new(0, topic, 1000);
+    let mut it = world.start().unwrap();
+    world.batch(&mut it).unwrap();
+    assert!(world.applied().contains(&"deposit") && world.ledger.rejections == 3);
+    let stop = (0..60).find_map(|_| world.batch(&mut it).err()).unwrap().to_string();
+    assert!(stop.starts_with("partition 1, offset 0: "), "{stop}");
+    assert_eq!(world.applied(), ["deposit", "e19", "own"]);
 }
 
 #[test]
@@ -433,14 +498,19 @@ fn a_topic_that_has_lost_or_replaced_events_stops_it() {
     world.ends = vec![3];
     let mut it = world.start().unwrap();
     world.batch(&mut it).unwrap();
-    let begin = |skipped: &str, first, end| {
-        let settings = Settings { skipped: skipped.parse().unwrap(), ..world.settings.clone() };
+    let begin = |skipped: &Skips, first, end| {
+        let settings = Settings { skipped: skipped.clone(), ..world.settings.clone() };
         Cutter::new(settings, world.ledger.last_cut()).begin(0, first, end)
     };
-    assert_eq!(begin("9:0", 3, 5), Ok(3));
-    assert_eq!(begin("0:3", 5, 5), Err(Stop::Lost { partition: 0, first: 3, last: 4 }));
-    assert_eq!(begin("0:3-4", 5, 5), Ok(5));
-    assert_eq!(begin("9:0", 0, 2), Err(Stop::Rewritten { partition: 0, to: 3 }));
+    let none = &Skips::default();
+    assert_eq!(begin(none, 3, 5), Ok(3));
+    let one_lost = &advised(&begin(none, 4, 5).unwrap_err().to_string());
+    assert_eq!(begin(one_lost, 4, 5), Ok(4));
+    let stop = begin(one_lost, 5, 5).unwrap_err().to_string();
+    assert!(stop.contains("lost offsets 3 to 4"), "{stop}");
+    assert_eq!(begin(&advised(&stop), 5, 5), Ok(5));
+    assert!(begin(&"0:3-4@0".parse().unwrap(), 5, 5).is_err());
+    assert_eq!(begin(none, 0, 2), Err(Stop::Rewritten { partition: 0, to: 3 }));
 
     world.topic = vec![events("new")];
     world.ends = vec![5];

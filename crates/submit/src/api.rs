@@ -8,7 +8,7 @@ use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root, SignedHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::frames::SubmitName;
-use crate::{LastNote, Reason};
+use crate::{LastNote, Reason, Shortfall};
 
 /// An HTTP header on a submit's answer: the ticket that will be issued once that request is decided,
 /// until another is.
@@ -137,6 +137,16 @@ pub enum Answer {
     },
     /// This attempt decided nothing: send it again with the same ticket.
     Retry,
+}
+
+/// The answer to a batch's close.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explained {
+    #[serde(flatten)]
+    pub answer: Answer,
+    /// Only the attempt that was rejected has them, and no retry of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shortfalls: Vec<Shortfall>,
 }
 
 /// The most rows in a batch: at least what is asked for, and exactly what is answered.

@@ -14,12 +14,14 @@ mod reason;
 pub mod request;
 mod row;
 mod rows;
+mod shortfall;
 
 pub use chunk::{ChunkBuilder, ChunkTable, Encoding, PlainChunk, RowsChunk};
 pub use note::{LastNote, Note, NoteTooLong, SavedNote};
 pub use reason::Reason;
 pub use row::{Kind, Malformed, Row, Sign};
 pub use rows::{Rows, RowsBuilder};
+pub use shortfall::{BadRows, Shortfall};
 
 /// The most rows that any ledger can be set to take in a batch.
 pub const MAX_ROWS: u32 = 1_000_000;

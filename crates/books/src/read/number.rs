@@ -58,6 +58,8 @@ pub enum Notation {
     Stated(DecimalMark),
     /// The file's own amounts or its format say so.
     Seen(DecimalMark),
+    /// A message's: a point, and the user has no way to state another.
+    Fixed,
     Unknown,
 }
 
@@ -67,11 +69,13 @@ impl Notation {
         let (negative, size) = split_sign(text);
         let mark = match self {
             Self::Stated(mark) | Self::Seen(mark) => mark,
+            Self::Fixed => DecimalMark::Point,
             Self::Unknown => DecimalMark::shown_by(size).unwrap_or(DecimalMark::Point),
         };
         let value = || text.to_owned();
         let Some(plain) = plain_decimal(size, mark) else {
             return Err(match plain_decimal(size, mark.other()) {
+                Some(_) if matches!(self, Self::Fixed) => Cause::CommaInMessage(value()),
                 Some(_) => Cause::MixedMarks { value: value(), expected: mark.char() },
                 None => Cause::NotANumber,
             });
@@ -80,11 +84,16 @@ impl Notation {
         // the two readings are a thousandfold apart.
         let in_doubt = match self {
             Self::Stated(_) => false,
-            Self::Seen(_) => matches!(plain, Cow::Owned(_)) && size.contains(mark.other().char()),
+            Self::Seen(_) | Self::Fixed => {
+                matches!(plain, Cow::Owned(_)) && size.contains(mark.other().char())
+            }
             Self::Unknown => true,
         };
         if in_doubt && plain_decimal(size, mark.other()).is_some_and(|other| other != plain) {
-            return Err(Cause::AmbiguousNumber(value()));
+            return Err(match self {
+                Self::Fixed => Cause::CommaInMessage(value()),
+                _ => Cause::AmbiguousNumber(value()),
+            });
         }
         Ok((negative, plain))
     }

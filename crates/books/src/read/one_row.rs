@@ -3,7 +3,7 @@
 use rootbook_submit::{Kind, Row};
 
 use super::number::Notation;
-use super::{Columns, DecimalMark, Wanted, json_lines};
+use super::{Columns, Wanted, json_lines};
 use crate::Cause;
 
 /// Hands over the row that `text` is, and gives its kind.
@@ -11,7 +11,7 @@ pub fn read_json_row(text: &str, take: impl FnOnce(Row)) -> Result<Kind, Cause> 
     let mut read = Kind::Changes;
     json_lines::row(1, text, None, &Columns::default(), Wanted::Amounts, |kind, raw| {
         read = kind;
-        raw.check(kind, Notation::Seen(DecimalMark::Point)).map(take)
+        raw.check(kind, Notation::Fixed).map(take)
     })?;
     Ok(read)
 }

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::blocks::BLOCK_BYTES;
 use super::number::Notation;
-use super::{BYTE_ORDER_MARK, Columns, DecimalMark, Wanted, json_lines};
+use super::{BYTE_ORDER_MARK, Columns, Wanted, json_lines};
 use crate::{Cause, Error, RowLines};
 
 /// A line that is not a row.
@@ -119,7 +119,7 @@ fn read_line(
     let read = json_lines::row(line, text, expected, columns, Wanted::Amounts, |kind, raw| {
         let open = open.as_mut().ok_or(Cause::NothingOpen)?;
         open.kind = Some(kind);
-        let row = raw.check(kind, Notation::Seen(DecimalMark::Point))?;
+        let row = raw.check(kind, Notation::Fixed)?;
         open.lines.push(line, max_rows).map(|()| take(kind, row))
     });
     match read {

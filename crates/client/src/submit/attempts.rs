@@ -21,7 +21,7 @@ use rootbook_rpc::{Body, CallError, Route, StatusCode};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::api::{Answer, CLOCK_HEADER, NEXT_TICKET_HEADER, ROUND_TRIPS_HEADER, Ticket};
+use super::api::{Answer, CLOCK_HEADER, Explained, NEXT_TICKET_HEADER, ROUND_TRIPS_HEADER, Ticket};
 use super::frames::{Close, Frame, Open, SubmitName};
 use super::leader::{Leader, NO_ID};
 use super::outbox::{Chunks, Next, Outbox};
@@ -323,7 +323,9 @@ impl Submit {
         if releases_next && reply.headers().contains_key(NEXT_TICKET_HEADER) {
             self.place.progress.send_modify(|progress| progress.logged_in = Some(leader.term()));
         }
-        reply.json().await
+        let Explained { answer, shortfalls } = reply.json().await?;
+        self.outbox.shortfalls.set(shortfalls);
+        Ok(answer)
     }
 
     /// Writes a request's body. Ends only if the batch passes the ledger's limit.

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     ChunkBuilder, ChunkTable, CloseTime, Kind, Malformed, Note, PlainChunk, Row, Rows, RowsChunk,
+    Shortfalls,
 };
 
 /// Few enough that the first chunk's sending does not queue behind the packing of the rest.
@@ -28,6 +29,7 @@ pub(super) struct Outbox {
     pub closed: CancellationToken,
     /// The close may leave: its time is stated, or from a clock that is not slow.
     pub dated: CancellationToken,
+    pub shortfalls: Shortfalls,
 }
 
 struct Unsent {
@@ -43,7 +45,14 @@ impl Outbox {
         let (full, filling) = (VecDeque::new(), ChunkBuilder::new(kind));
         let rows = Mutex::new(Unsent { full, filling, count: 0, close_time: None, note: None });
         let (closed, dated) = Default::default();
-        Self { kind, rows, changed: Notify::new(), closed, dated }
+        Self {
+            kind,
+            rows,
+            changed: Notify::new(),
+            closed,
+            dated,
+            shortfalls: Shortfalls::default(),
+        }
     }
 
     /// It takes no further rows.

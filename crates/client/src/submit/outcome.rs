@@ -1,7 +1,10 @@
 //! What became of a batch.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use rootbook_protocol::Root;
-use rootbook_submit::Reason;
+use rootbook_submit::{Reason, Shortfall};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use]
@@ -12,4 +15,20 @@ pub enum Outcome {
     Rejected(Reason),
     /// The batch may be saved yet. Submit the same rows again, or ask for its outcome.
     Unknown { cause: String },
+}
+
+/// Where a batch's overdrawn entries are found, once it has been rejected for one.
+#[derive(Clone, Default)]
+pub struct Shortfalls(Arc<Mutex<Vec<Shortfall>>>);
+
+impl Shortfalls {
+    /// In the order of their rows. There are none if the ledger's first answer was lost, and sending
+    /// the batch again then gives them.
+    pub fn take(&self) -> Vec<Shortfall> {
+        std::mem::take(&mut self.0.lock())
+    }
+
+    pub(super) fn set(&self, shortfalls: Vec<Shortfall>) {
+        *self.0.lock() = shortfalls;
+    }
 }

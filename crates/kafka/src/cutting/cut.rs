@@ -58,7 +58,7 @@ impl Cut {
     }
 }
 
-/// The batch's new offsets, as `--skip` takes them.
+/// The batch's new offsets.
 impl fmt::Display for Cut {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let partitions = self.partitions.iter().enumerate().filter(|(_, cut)| cut.from < cut.to);

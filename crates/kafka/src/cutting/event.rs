@@ -100,16 +100,6 @@ impl Event {
             amount: change.amount,
         })
     }
-
-    /// How much it takes from an entry, less what it gives to it.
-    pub fn net_debit(&self, account: &str, asset: Asset) -> u128 {
-        let sum = |sign| {
-            let rows =
-                self.rows().filter(|it| (it.sign, it.asset, it.account) == (sign, asset, account));
-            rows.fold(0u128, |sum, row| sum.saturating_add(row.amount))
-        };
-        sum(Sign::Minus).saturating_sub(sum(Sign::Plus))
-    }
 }
 
 #[cfg(test)]
@@ -126,7 +116,6 @@ mod tests {
         let untidy = Event::parse(untidy.as_bytes()).unwrap();
         assert_eq!((untidy.id, untidy.checksum), (plain.id, plain.checksum));
         assert!(untidy.rows().eq(plain.rows()));
-        assert_eq!(plain.net_debit("kim", "BTC".parse().unwrap()), 15 * 10u128.pow(17));
     }
 
     #[test]
@@ -145,10 +134,13 @@ mod tests {
             (format!(r#"{{"id": "1", "rows": [], "rows": [{ROW}]}}"#), "`rows` once"),
             (with_row(r#""kim""#), "row 2: "),
             (with_row(&ROW.replace(r#""-1.5""#, "-1.5")), "row 2: "),
+            (with_row(&ROW.replace("-1.5", "1,000")), "with a decimal point, and no mark"),
+            (with_row(&ROW.replace("-1.5", "1,5")), "with a decimal point, and no mark"),
             (with_row(&ROW.replace("change\": \"-", "balance\": \"")), "not `balance`"),
         ] {
             let said = Event::parse(text.as_bytes()).unwrap_err();
             assert!(said.contains(cause) && !said.contains("kim"), "{text}: {said}");
+            assert!(!said.contains("--"), "the connector takes no flag for that: {said}");
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use rootbook_exchange::{Asset, Sign};
 
 use super::event::Event;
+use super::merge::Record;
 use super::places::Place;
 
 /// An account and an asset.
@@ -12,11 +13,26 @@ pub(super) type Entry = (String, Asset);
 
 #[derive(Clone)]
 pub(super) struct Held {
-    pub event: Event,
+    record: Record,
     /// With none, it is due to be tried again.
     pub waits_for: Option<Entry>,
-    /// How many batches have gone without it, though they had all that there was.
+    /// How many batches have found it uncovered, though they had all that there was.
     pub batches: u64,
+}
+
+impl Held {
+    /// `None` for a bad event, which is never held.
+    pub fn new(record: Record, waits_for: Option<Entry>) -> Option<Self> {
+        record.event.is_ok().then_some(Self { record, waits_for, batches: 0 })
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    pub fn event(&self) -> &Event {
+        self.record.event.as_ref().expect("it was checked as it was held")
+    }
 }
 
 /// As of the last saved batch.
@@ -33,7 +49,7 @@ pub(super) fn note_credits<'a>(holds: &mut Holds, fresh: impl Iterator<Item = &'
     if waiting.is_empty() {
         return;
     }
-    let due = holds.values().filter(|held| held.waits_for.is_none()).map(|held| &held.event);
+    let due = holds.values().filter(|held| held.waits_for.is_none()).map(Held::event);
     let mut crediting = Vec::from_iter(due);
     for event in fresh {
         crediting.push(event);
@@ -42,7 +58,7 @@ pub(super) fn note_credits<'a>(holds: &mut Holds, fresh: impl Iterator<Item = &'
     while let Some(event) = crediting.pop() {
         for row in event.rows().filter(|row| row.sign == Sign::Plus) {
             for place in waiting.remove(&(row.account, row.asset)).unwrap_or_default() {
-                crediting.push(&holds[&place].event);
+                crediting.push(holds[&place].event());
                 credited.push(place);
             }
         }

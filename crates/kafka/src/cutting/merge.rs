@@ -24,13 +24,15 @@ pub struct Fingerprint {
 #[derive(Clone, Debug)]
 pub struct Record {
     pub offset: u64,
-    /// The producer's or the broker's, in milliseconds since 1970.
+    /// The producer's or the broker's, in milliseconds since 1970. In a queue it never falls.
     pub time_ms: i64,
     /// By the reader's stopwatch.
     pub arrived: Duration,
     /// Or what is wrong with it.
     pub event: Result<Event, String>,
-    pub(super) checksum: u32,
+    checksum: u32,
+    /// Of its time and all of its bytes. No note has it.
+    pub(super) contents_checksum: u32,
 }
 
 impl Record {
@@ -41,8 +43,18 @@ impl Record {
         let mut checksum = crc32fast::Hasher::new();
         checksum.update(&id);
         checksum.update(&time_ms.to_le_bytes());
+        let mut contents = checksum.clone();
+        contents.update(value);
         let checksum = checksum.finalize();
-        Self { offset, time_ms: time_ms.min(latest_ms), arrived, event, checksum }
+        let contents_checksum = contents.finalize();
+        Self {
+            offset,
+            time_ms: time_ms.min(latest_ms),
+            arrived,
+            event,
+            checksum,
+            contents_checksum,
+        }
     }
 
     pub(super) fn fingerprint(&self) -> Fingerprint {
@@ -60,6 +72,7 @@ impl Record {
 pub(super) struct Queue {
     records: VecDeque<Record>,
     weight: usize,
+    latest_ms: i64,
     /// Every record below this has been read.
     pub read_to: u64,
     /// When a fetch last began that reached the partition's end.
@@ -82,7 +95,9 @@ impl Queue {
         self.front().map_or(self.read_to, |record| record.offset)
     }
 
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, mut record: Record) {
+        record.time_ms = record.time_ms.max(self.latest_ms);
+        self.latest_ms = record.time_ms;
         self.was_heard = self.was_heard.max(Some(record.arrived));
         self.weight += record.weight();
         self.records.push_back(record);

@@ -10,27 +10,34 @@
 //! batch, or is held, or was left out as a repeat or by `--skip`. No event from `to` on is in any.
 //! Nothing but [`Cutter::saved`] and [`Cutter::adopt`] changes that cut.
 
+mod cover;
 mod cut;
 mod draft;
 mod event;
 mod held;
+mod item;
 mod merge;
 mod places;
+mod skips;
 mod stop;
 mod window;
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use rootbook_exchange::{Note, Row};
+use rootbook_exchange::{Note, Row, Shortfall};
 
 pub use cut::{Cut, PartitionCut};
-use draft::{Draft, Fate, Item, Source};
+use draft::Draft;
 pub use event::Event;
 use held::{Held, Holds};
+use item::{Fate, Item, Source};
 use merge::Queue;
 pub use merge::Record;
 pub use places::{Offsets, Place, Places};
+pub use skips::{Skip, Skips};
 pub use stop::Stop;
 use window::Window;
 
@@ -38,8 +45,6 @@ use window::Window;
 pub const MOST_PARTITIONS: usize = 256;
 /// A batch with this many separate runs of repeats is full.
 const MOST_REPEAT_RUNS: usize = 1000;
-/// After this many rejections, each further one halves the batch, so that some root comes soon.
-const MOST_REJECTIONS: u32 = 8;
 /// Held events may wait for each other, so they are all tried together once in this many batches.
 const TRIAL_PERIOD: u64 = 4;
 /// The rows and events that all queues have together before the reader pauses.
@@ -52,9 +57,7 @@ pub struct Settings {
     pub remembered: u64,
     /// An event that has been held for this many batches stops the connector.
     pub most_held_batches: u64,
-    /// Only an event that is bad, lost, or held since before this start is left out. The flag may have
-    /// outlived its topic, and then names other events.
-    pub skipped: Places,
+    pub skipped: Skips,
 }
 
 /// What [`Cutter::take`] has come to.
@@ -82,6 +85,8 @@ pub struct Cutter {
     queues: Vec<Queue>,
     window: Window,
     holds: Holds,
+    /// Events that the last cut holds, and that `--skip` names.
+    skipped_holds: BTreeSet<Place>,
     draft: Draft,
     /// How many batches have been saved since held events were last tried together.
     untried_batches: u64,
@@ -97,6 +102,7 @@ impl Cutter {
             queues: Vec::new(),
             window: Window::default(),
             holds: Holds::new(),
+            skipped_holds: BTreeSet::new(),
             draft: Draft::default(),
             untried_batches: 0,
             has_news: true,
@@ -118,15 +124,16 @@ impl Cutter {
 
     /// The first offset that is needed of a partition that has the offsets from `first` to before `end`.
     pub fn begin(&self, partition: usize, first: u64, end: u64) -> Result<u64, Stop> {
-        let PartitionCut { to, ref held, .. } = self.cut.partitions[partition];
+        let cut = &self.cut.partitions[partition];
+        let PartitionCut { to, ref held, .. } = *cut;
         if end < to {
             return Err(Stop::Rewritten { partition, to });
         }
-        let skipped = self.settings.skipped.of(partition);
+        let skipped = self.settings.skipped.lost(partition, cut);
         let needed = held.runs().iter().cloned().chain(Some(to..u64::MAX));
         let mut lost = needed.map(|run| run.start..run.end.min(first));
         if let Some(run) = lost.find(|run| !skipped.covers(run)) {
-            return Err(Stop::Lost { partition, first: run.start, last: run.end - 1 });
+            return Err(Stop::Lost { lost: Skip::of_loss(partition, run, cut) });
         }
         let remembered = to.saturating_sub(self.settings.remembered.max(1));
         Ok(held.iter().next().unwrap_or(to).min(remembered).max(first))
@@ -187,10 +194,14 @@ impl Cutter {
                 return Err(Stop::Rewritten { partition, to: cut.to });
             }
             let place = Place { partition, offset: record.offset };
-            let Ok(event) = record.event else { continue };
-            self.window.remember(place, &event);
-            if cut.held.contains(place.offset) && !self.settings.skipped.contains(place) {
-                self.holds.insert(place, Held { event, waits_for: None, batches: 0 });
+            let Ok(event) = &record.event else { continue };
+            self.window.remember(place, event);
+            if !cut.held.contains(place.offset) {
+                continue;
+            } else if self.settings.skipped.name(partition, &record) {
+                self.skipped_holds.insert(place);
+            } else {
+                self.holds.extend(Held::new(record, None).map(|held| (place, held)));
             }
         }
         let offset = cut.to.saturating_sub(self.settings.remembered);
@@ -203,13 +214,12 @@ impl Cutter {
         if self.queues.iter().zip(&self.cut.partitions).any(|(queue, cut)| queue.read_to < cut.to) {
             return Ok(Room::Left);
         }
-        let held_rows: usize = self.holds.values().map(|held| held.event.row_count()).sum();
+        let held_rows: usize = self.holds.values().map(|held| held.event().row_count()).sum();
         let room = most_rows - held_rows.min(most_rows / 2);
         while let Some((place, record)) = merge::next(&self.queues, self.draft.reached_ms) {
             let is_first = self.draft.items.is_empty();
             let fate = match self.judge(place, record, most_rows) {
                 Ok(fate) => fate,
-                Err(_) if self.settings.skipped.contains(place) => Fate::Skipped,
                 Err(stop) if is_first => return Err(stop),
                 // What came before it is saved first.
                 Err(_) => return Ok(Room::Full),
@@ -223,19 +233,24 @@ impl Cutter {
             }
             sent.into_iter().flat_map(Event::rows).for_each(&mut send);
             let record = self.queues[place.partition].pop_below(u64::MAX).expect("it is the next");
-            self.draft.push(Item { place, source: Source::Queue(record), fate });
+            self.draft.push(Item { place, record, source: Source::Queue, fate });
         }
         Ok(Room::Left)
     }
 
     fn judge(&self, place: Place, record: &Record, most: usize) -> Result<Fate, Stop> {
+        if self.settings.skipped.name(place.partition, record) {
+            return Ok(Fate::Skipped);
+        }
+        let skip = || Skip::of_event(place.partition, record);
         let event = record.event.as_ref();
-        let event = event.map_err(|cause| Stop::BadEvent { place, cause: cause.clone() })?;
+        let event =
+            event.map_err(|cause| Stop::BadEvent { event: skip(), cause: cause.clone() })?;
         let first = self.window.checksum_of(event.id);
         match first.or_else(|| self.draft.ids.get(&event.id).copied()) {
             Some(first) => Ok(Fate::Repeat { has_other_rows: first != event.checksum }),
             None if event.row_count() > most => {
-                Err(Stop::TooLarge { place, rows: event.row_count(), most })
+                Err(Stop::TooLarge { event: skip(), rows: event.row_count(), most })
             }
             None => Ok(Fate::In),
         }
@@ -253,10 +268,11 @@ impl Cutter {
         let due = self.holds.iter().filter(|(_, held)| held.waits_for.is_none());
         let on_trial = self.holds.iter().filter(|(_, held)| is_trial && held.waits_for.is_some());
         for (&place, held) in due.chain(on_trial) {
-            if self.draft.rows + held.event.row_count() <= most_rows {
-                held.event.rows().for_each(&mut send);
-                let fate = if held.waits_for.is_none() { Fate::In } else { Fate::OnTrial };
-                self.draft.push(Item { place, source: Source::Holds(held.event.clone()), fate });
+            if self.draft.rows + held.event().row_count() <= most_rows {
+                held.event().rows().for_each(&mut send);
+                let record = held.record().clone();
+                let source = Source::Holds(held.waits_for.clone());
+                self.draft.push(Item { place, record, source, fate: Fate::In });
             } else {
                 self.has_news = true;
             }
@@ -269,8 +285,8 @@ impl Cutter {
     }
 
     /// The event that has one of those rows.
-    pub fn place_of(&self, row: u32) -> Option<Place> {
-        self.draft.find_row(row as usize).map(|(at, _)| self.draft.items[at].place)
+    pub fn event_with(&self, row: u32) -> Option<Skip> {
+        self.draft.find_row(row as usize).map(Item::skip)
     }
 
     /// The time of the batch's newest event, if one that came before `since` still waits or is unread.
@@ -293,9 +309,9 @@ impl Cutter {
                 ..Default::default()
             };
             assert!(cut.from <= cut.to, "a batch closes only once the last cut is reached");
-            for run in self.settings.skipped.of(partition).runs() {
+            for run in self.settings.skipped.lost(partition, last).runs() {
                 let mut rest = run.start.max(cut.from)..run.end.min(cut.to);
-                for offset in self.draft.unskipped(partition) {
+                for offset in self.draft.taken(partition) {
                     if rest.contains(&offset) {
                         cut.left_out.insert(rest.start..offset);
                         rest.start = offset + 1;
@@ -307,13 +323,15 @@ impl Cutter {
         }
         for item in &self.draft.items {
             let cut = &mut partitions[item.place.partition];
-            if let Source::Queue(record) = &item.source {
-                cut.last = Some(record.fingerprint());
+            if item.source == Source::Queue {
+                cut.last = Some(item.record.fingerprint());
             }
             match (&item.source, &item.fate) {
-                (Source::Queue(_), Fate::Held(_)) => cut.held.insert_one(item.place.offset),
-                (_, Fate::Repeat { .. }) => cut.left_out.insert_one(item.place.offset),
-                (Source::Holds(_), Fate::In | Fate::OnTrial) => {
+                (Source::Queue, Fate::Held(_)) => cut.held.insert_one(item.place.offset),
+                (_, Fate::Repeat { .. } | Fate::Skipped) => {
+                    cut.left_out.insert_one(item.place.offset)
+                }
+                (Source::Holds(_), Fate::In) => {
                     cut.released.insert_one(item.place.offset);
                 }
                 _ => {}
@@ -322,14 +340,14 @@ impl Cutter {
         for (partition, (cut, last)) in partitions.iter_mut().zip(&self.cut.partitions).enumerate()
         {
             // By the last cut, and not by the holds, so that an event that was not found is not dropped.
-            for offset in last.held.iter() {
+            let lost = self.settings.skipped.lost(partition, last);
+            for offset in last.held.iter().filter(|&offset| !cut.released.contains(offset)) {
                 let place = Place { partition, offset };
-                if self.settings.skipped.contains(place) && !self.holds.contains_key(&place) {
-                    continue;
-                } else if !self.holds.contains_key(&place) {
-                    return Err(Stop::Lost { partition, first: offset, last: offset });
-                } else if !cut.released.contains(offset) {
+                if self.holds.contains_key(&place) {
                     cut.held.insert_one(offset);
+                } else if !self.skipped_holds.contains(&place) && !lost.contains(offset) {
+                    let lost = Skip::of_loss(partition, offset..offset + 1, last);
+                    return Err(Stop::Lost { lost });
                 }
             }
         }
@@ -344,42 +362,16 @@ impl Cutter {
         }
     }
 
-    /// Takes events out of the closed batch, since the entry of `row` would fall below zero.
-    pub fn overdrawn(&mut self, row: u32) {
-        let count = self.draft.items.len();
-        self.draft.items.retain(|item| item.fate != Fate::OnTrial);
-        if self.draft.items.len() < count {
-            return;
-        }
-        if let Some((at, entry)) = self.draft.find_row(row as usize) {
-            self.draft.hold_debits(entry, at);
-        }
-        self.draft.rejections += 1;
-        if self.draft.rejections > MOST_REJECTIONS {
-            self.give_back(count / 2);
-        }
-    }
-
-    /// Takes the event with a row that the ledger refuses out of the closed batch, if it may be skipped.
-    pub fn skip_refused(&mut self, row: u32) -> bool {
-        let Some((at, _)) = self.draft.find_row(row as usize) else { return false };
-        let item = &mut self.draft.items[at];
-        let may_skip = self.settings.skipped.contains(item.place);
-        if may_skip {
-            item.fate = Fate::Skipped;
-        }
-        may_skip
+    /// Takes the events that are not covered out of the closed batch.
+    pub fn overdrawn(&mut self, shortfalls: &[Shortfall]) {
+        self.draft.openings.hold_uncovered(&mut self.draft.items, shortfalls);
     }
 
     /// Takes all but the first `kept` items out of the closed batch.
     fn give_back(&mut self, kept: usize) {
-        for Item { place, source, fate } in self.draft.items.drain(kept..).rev() {
-            match (source, fate) {
-                (Source::Queue(record), _) => self.queues[place.partition].put_back(record),
-                (Source::Holds(_), Fate::Held(entry)) => {
-                    self.holds.entry(place).and_modify(|held| held.waits_for = Some(entry));
-                }
-                (Source::Holds(_), _) => {}
+        for Item { place, record, source, .. } in self.draft.items.drain(kept..).rev() {
+            if source == Source::Queue {
+                self.queues[place.partition].put_back(record);
             }
         }
     }
@@ -387,27 +379,27 @@ impl Cutter {
     /// The closed batch was saved with `cut`.
     pub fn saved(&mut self, cut: Cut, room: Room) -> Summary {
         let mut summary = Summary::default();
-        for item in mem::take(&mut self.draft).items {
-            let place = item.place;
-            if item.fate == (Fate::Repeat { has_other_rows: true }) {
-                summary.reused_ids.push(place);
+        for Item { place, record, source, fate } in mem::take(&mut self.draft).items {
+            if let (Source::Queue, Ok(event)) = (&source, &record.event) {
+                self.window.remember(place, event);
             }
-            match (item.source, item.fate) {
-                (Source::Queue(Record { event: Ok(event), .. }), fate) => {
-                    self.window.remember(place, &event);
-                    if let Fate::Held(entry) = fate {
-                        self.holds
-                            .insert(place, Held { event, waits_for: Some(entry), batches: 0 });
-                    }
+            match (source, fate) {
+                (Source::Queue, Fate::Repeat { has_other_rows: true }) => {
+                    summary.reused_ids.push(place);
                 }
-                (Source::Queue(_), _) => {}
+                (Source::Queue, Fate::Held(entry)) => {
+                    self.holds.extend(Held::new(record, entry).map(|held| (place, held)));
+                }
+                (Source::Queue, _) => {}
                 (Source::Holds(_), Fate::Held(entry)) => {
-                    self.holds.entry(place).and_modify(|held| held.waits_for = Some(entry));
+                    self.holds.entry(place).and_modify(|held| held.waits_for = entry);
                 }
                 (Source::Holds(_), _) => drop(self.holds.remove(&place)),
             }
         }
-        self.holds.values_mut().for_each(|held| held.batches += u64::from(room == Room::Left));
+        for held in self.holds.values_mut().filter(|held| held.waits_for.is_some()) {
+            held.batches += u64::from(room == Room::Left);
+        }
         self.untried_batches += 1;
         self.go_on_from(cut).expect("no queued record is below the cut that was made from them");
         summary
@@ -442,10 +434,12 @@ impl Cutter {
         (0..self.queues.len()).try_for_each(|partition| self.absorb(partition))
     }
 
-    /// The event that has been held for the most batches, and how many those are.
-    pub fn longest_held(&self) -> Option<(Place, u64)> {
-        let ages = self.holds.iter().rev().map(|(place, held)| (*place, held.batches));
-        ages.max_by_key(|(_, batches)| *batches)
+    /// The event that has been held for the most batches, and how many those are. Of several it is the
+    /// oldest, since the others may wait only for its credits.
+    pub fn longest_held(&self) -> Option<(Skip, u64)> {
+        let (place, held) = (self.holds.iter())
+            .min_by_key(|(_, held)| (Reverse(held.batches), held.record().time_ms))?;
+        Some((Skip::of_event(place.partition, held.record()), held.batches))
     }
 
     pub fn held_count(&self) -> usize {
@@ -455,8 +449,8 @@ impl Cutter {
     /// Fails once an event has been held for too long.
     pub fn check_holds(&self) -> Result<(), Stop> {
         match self.longest_held() {
-            Some((place, batches)) if batches > self.settings.most_held_batches => {
-                Err(Stop::NeverCovered { place })
+            Some((event, batches)) if batches > self.settings.most_held_batches => {
+                Err(Stop::NeverCovered { event })
             }
             _ => Ok(()),
         }

@@ -91,18 +91,9 @@ impl Offsets {
 pub struct Places(BTreeMap<usize, Offsets>);
 
 impl Places {
-    pub fn of(&self, partition: usize) -> &Offsets {
-        static NONE: Offsets = Offsets(Vec::new());
-        self.0.get(&partition).unwrap_or(&NONE)
-    }
-
-    pub fn contains(&self, place: Place) -> bool {
-        self.of(place.partition).contains(place.offset)
-    }
-
     /// One offset for each partition up to the last that is named, unless a partition has none or several.
     pub fn one_in_each(&self) -> Option<Vec<u64>> {
-        let only = |partition| match self.of(partition).runs() {
+        let only = |partition| match self.0.get(&partition)?.runs() {
             [run] if run.end - run.start == 1 => Some(run.start),
             _ => None,
         };
@@ -118,19 +109,20 @@ impl FromStr for Places {
     type Err = NotPlaces;
 
     fn from_str(text: &str) -> Result<Self, NotPlaces> {
-        let run = |text: &str| {
-            let (partition, offsets) = text.trim().split_once(':')?;
-            let (first, last) = offsets.split_once('-').unwrap_or((offsets, offsets));
-            let run = first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?;
-            Some((partition.parse().ok()?, run)).filter(|(_, run)| !run.is_empty())
-        };
         let mut places = Self::default();
         for text in text.split(',') {
-            let (partition, run) = run(text).ok_or(NotPlaces)?;
+            let (partition, run) = parse_run(text).ok_or(NotPlaces)?;
             places.0.entry(partition).or_default().insert(run);
         }
         Ok(places)
     }
+}
+
+pub(super) fn parse_run(text: &str) -> Option<(usize, Range<u64>)> {
+    let (partition, offsets) = text.trim().split_once(':')?;
+    let (first, last) = offsets.split_once('-').unwrap_or((offsets, offsets));
+    let run = first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?;
+    Some((partition.parse().ok()?, run)).filter(|(_, run)| !run.is_empty())
 }
 
 #[cfg(test)]
@@ -154,8 +146,8 @@ mod tests {
 
     #[test]
     fn places_are_read_with_their_last_offset() {
-        let places: Places = "2:100-199, 0:17".parse().unwrap();
-        assert!(places.of(2).iter().eq(100..200) && places.of(0).iter().eq([17]));
+        let Places(places) = "2:100-199, 0:17".parse().unwrap();
+        assert!(places[&2].iter().eq(100..200) && places[&0].iter().eq([17]));
         assert_eq!("1:5,0:0".parse::<Places>().unwrap().one_in_each(), Some(vec![0, 5]));
         for text in ["0:1,2:1", "0:1-2", "0:1,0:3"] {
             assert_eq!(text.parse::<Places>().unwrap().one_in_each(), None);

@@ -1,23 +1,25 @@
 //! Why a connector cannot go on, and what to do about it.
 
 use super::places::Place;
+use super::skips::Skip;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
-    #[error("{place}: {cause}. {}", skipping(place))]
-    BadEvent { place: Place, cause: String },
+    #[error("{}: {cause}. {}", event.place(), skipping(event))]
+    BadEvent { event: Skip, cause: String },
     #[error(
-        "{place}: it has {rows} rows, and a batch holds {most}. Raise that with `rootbook max-rows`. {}",
-        skipping(place)
+        "{}: it has {rows} rows, and a batch holds {most}. Raise that with `rootbook max-rows`. {}",
+        event.place(),
+        skipping(event)
     )]
-    TooLarge { place: Place, rows: usize, most: usize },
+    TooLarge { event: Skip, rows: usize, most: usize },
     #[error(
-        "{place}: it would overdraw a balance, and no credit has come to cover it. \
-         Start again once one is in the topic. The fault may be a smaller debit of that balance that \
-         came with it, so check that first. {}",
-        skipping(place)
+        "{}: it would overdraw a balance, and no credit has come to cover it. \
+         Start again once one is in the topic. {}",
+        event.place(),
+        skipping(event)
     )]
-    NeverCovered { place: Place },
+    NeverCovered { event: Skip },
     #[error(
         "{place}: it is the oldest of {count} events that would overdraw a balance, which is too many \
          to hold back. Start again once their credits are in the topic, or see whether the ledger \
@@ -25,10 +27,13 @@ pub enum Stop {
     )]
     TooManyHeld { place: Place, count: usize },
     #[error(
-        "partition {partition} has lost offsets {first} to {last}, whose events are in no batch. \
-         To go on without them, give `--skip {partition}:{first}-{last}`, and then reconcile"
+        "partition {} has lost offsets {} to {}, whose events are in no batch. \
+         To go on without them, give `--skip {lost}`, and then reconcile",
+        lost.partition,
+        lost.offsets.start,
+        lost.offsets.end - 1
     )]
-    Lost { partition: usize, first: u64, last: u64 },
+    Lost { lost: Skip },
     #[error(
         "partition {partition} no longer has the events that the ledger took from it, up to offset \
          {to}: the topic was made anew, or lost its newest records. Reconcile, and say where to go \
@@ -37,10 +42,8 @@ pub enum Stop {
     Rewritten { partition: usize, to: u64 },
 }
 
-fn skipping(place: &Place) -> String {
-    let Place { partition, offset } = place;
+fn skipping(event: &Skip) -> String {
     format!(
-        "To go on without it, give `--skip {partition}:{offset}`, and send what it should have been \
-         under a new id"
+        "To go on without it, give `--skip {event}`, and send what it should have been under a new id"
     )
 }

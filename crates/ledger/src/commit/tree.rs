@@ -73,16 +73,20 @@ impl Tree {
                 let _waiting = node.log.waiting_for_disk("an old header to be read");
                 execution.saved = node.history.header_with_id(id).await.map(|signed| signed.header);
             }
-            match self {
+            let mut worked = match self {
                 Self::Own(replica) => {
                     let execute = move |it: &mut Executor<'_>| it.execute(&execution).map(Some);
-                    compute(node, replica, Some(position), execute).await
+                    compute(node.clone(), replica, Some(position), execute).await
                 }
                 Self::Remote(tree) => match tree.execute(position, execution).await {
                     Ok((tree, executed)) => Worked::Done(Self::Remote(tree), Some(executed)),
                     Err(error) => Worked::Lost(error),
                 },
+            };
+            if let Worked::Done(_, Some(executed)) = &mut worked {
+                node.shortfalls.add(position, std::mem::take(&mut executed.shortfalls));
             }
+            worked
         }
         .boxed()
     }

@@ -234,7 +234,7 @@ async fn submit(
         after,
         after_rows: None,
     };
-    let answer = match upload.close(close).await?.answer.await {
+    let answer = match upload.close(close).await?.answer.await.answer {
         Answer::Rejected { reason } if is_by_fence(reason, is_stopped) => {
             fence(node, asked.id, asked.ticket).await
         }

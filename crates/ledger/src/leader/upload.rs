@@ -13,7 +13,7 @@ use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchId, Digest, Header};
 use rootbook_raft::{LogId, Refused, Term};
 use rootbook_rpc::{Body, BodyReader, Refusal, Response, StatusCode, reply};
-use rootbook_submit::api::{Answer, NEXT_TICKET_HEADER};
+use rootbook_submit::api::{Answer, Explained, NEXT_TICKET_HEADER};
 use rootbook_submit::frames::{self, SubmitName};
 use rootbook_submit::{ChunkTable, Kind, Note, Reason, RowsChunk};
 use tokio::sync::OwnedSemaphorePermit;
@@ -167,7 +167,12 @@ impl Upload {
             node.timings.reached_at(position, Stage::Received, received_at);
         }
         let id = self.received.open.id;
-        let answer = async move { answer(&node, id, leader.result(position).await).await };
+        let answer = async move {
+            let result = leader.result(position).await;
+            let shortfalls = node.shortfalls.take(position);
+            let shortfalls = result.map_or(Vec::new(), |_| shortfalls);
+            Explained { answer: answer(&node, id, result).await, shortfalls }
+        };
         Ok(Closed { answer: answer.boxed(), next_ticket: Some(position.index) })
     }
 
@@ -264,13 +269,14 @@ impl Upload {
 
 pub struct Closed {
     /// Ready once the batch is decided.
-    pub answer: BoxFuture<'static, Answer>,
+    pub answer: BoxFuture<'static, Explained>,
     /// `None` for a repeat that needed no entry in the log.
     next_ticket: Option<u64>,
 }
 
 impl Closed {
     fn unlogged(answer: Answer) -> Self {
+        let answer = Explained { answer, shortfalls: Vec::new() };
         Self { answer: future::ready(answer).boxed(), next_ticket: None }
     }
 
@@ -278,7 +284,7 @@ impl Closed {
     /// is one. `body` is read to its end, so that the connection lasts.
     pub fn respond(self, body: BodyReader) -> Response {
         let answer = async move {
-            let rest = body.discard().then(|()| pending::<Answer>());
+            let rest = body.discard().then(|()| pending::<Explained>());
             let (Either::Left((answer, _)) | Either::Right((answer, _))) =
                 future::select(rest.boxed(), self.answer).await;
             Ok(serde_json::to_vec(&answer)?.into())

@@ -5,6 +5,7 @@ mod fence_ages;
 mod history;
 mod notes;
 mod reports;
+mod shortfalls;
 mod stored;
 pub mod timings;
 mod views;
@@ -25,6 +26,7 @@ pub use self::fence_ages::{FenceAge, FenceAges};
 pub use self::history::PublishedBatches;
 use self::notes::RecentNotes;
 use self::reports::Reports;
+use self::shortfalls::RecentShortfalls;
 pub use self::stored::Crowding;
 use self::stored::Stored;
 use self::timings::{Stage, Timings};
@@ -59,6 +61,7 @@ pub struct Node {
     pub history: PublishedBatches,
     pub stored: Stored,
     pub notes: RecentNotes,
+    pub shortfalls: RecentShortfalls,
     pub reports: Reports,
     pub leadership: Leadership,
     /// One permit for each request that is arriving or waiting for room.
@@ -105,6 +108,7 @@ impl Node {
             history,
             stored,
             notes: RecentNotes::default(),
+            shortfalls: RecentShortfalls::default(),
             reports,
             leadership,
             admissions,

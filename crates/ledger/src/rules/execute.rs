@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rootbook_io::{Workers, reached};
 use rootbook_protocol::{AssetList, BatchId, Header, PublicKey, Secret};
 use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
-use rootbook_submit::{ChunkTable, Kind, Malformed, Reason, RowsChunk};
+use rootbook_submit::{BadRows, ChunkTable, Kind, Malformed, Reason, RowsChunk, Shortfall};
 
 use crate::rules::command::{Command, Open, Submit, highest_id_after};
 use crate::rules::fences::{Rejection, Remark};
@@ -30,6 +30,8 @@ pub struct Executed {
     pub result: CommandResult,
     /// Present if the result is to publish.
     pub candidate: Option<Box<Candidate>>,
+    /// No part of the result, so they are neither agreed nor logged.
+    pub shortfalls: Vec<Shortfall>,
 }
 
 /// A batch that is in the tree as an unpublished version.
@@ -40,7 +42,7 @@ pub struct Candidate {
 
 impl From<CommandResult> for Executed {
     fn from(result: CommandResult) -> Self {
-        Self { result, candidate: None }
+        Self { result, candidate: None, shortfalls: Vec::new() }
     }
 }
 
@@ -82,7 +84,7 @@ impl Executor<'_> {
                 (self.on_applied)();
                 match self.replica.close() {
                     Ok(staged) => Ok(execution.conclude(self.secret, staged)),
-                    Err(error) => execution.fail(error).map(Executed::from),
+                    Err(error) => execution.fail(error),
                 }
             }
         };
@@ -158,26 +160,30 @@ impl Execution {
     }
 
     /// The result of a batch that could not be staged.
-    pub fn fail(&self, error: StageError) -> Result<CommandResult, Damaged> {
-        Ok(self.reject(match error {
+    pub fn fail(&self, error: StageError) -> Result<Executed, Damaged> {
+        let reason = match error {
             StageError::Damaged { slice } => return Err(Damaged { slice }),
-            StageError::Refused(reason) => reason,
+            StageError::Refused(BadRows { first, shortfalls }) => {
+                return Ok(Executed { shortfalls, ..self.reject(first).into() });
+            }
             StageError::ListFull { row, fault } => {
                 let limit = AssetList::MAX_ASSETS as u32;
                 let mut result = self.reject(Reason::TooManyAssets { row, limit });
                 if let CommandResult::Reject { rejection, .. } = &mut result {
-                    rejection.remark = Remark(fault);
+                    rejection.remark = Remark(fault.as_ref().map(|it| it.first));
                 }
-                return Ok(result);
+                let shortfalls = fault.map_or(Vec::new(), |it| it.shortfalls);
+                return Ok(Executed { shortfalls, ..result.into() });
             }
             StageError::Malformed(malformed) => match malformed {
-                Malformed::Checksum => return Ok(garbled()),
+                Malformed::Checksum => return Ok(garbled().into()),
                 Malformed::Format => Reason::Unreadable,
                 Malformed::Account { row } => Reason::BadAccount { row },
                 Malformed::Asset { row } => Reason::BadAsset { row },
                 Malformed::NegativeBalance { row } => Reason::NegativeBalance { row },
             },
-        }))
+        };
+        Ok(self.reject(reason).into())
     }
 
     /// Makes the header of a batch that was staged.
@@ -187,7 +193,7 @@ impl Execution {
             header_after(previous, secret, &staged, (open.id, close.time_ms), state.next_key);
         let result =
             CommandResult::Publish { id: open.id, batch: header.batch, header: header.hash() };
-        Executed { result, candidate: Some(Box::new(Candidate { header, staged })) }
+        Executed { candidate: Some(Box::new(Candidate { header, staged })), ..result.into() }
     }
 }
 

@@ -6,7 +6,7 @@ use rootbook_protocol::{
     AssetList, BatchNumber, Blinder, DecodeError, Digest, Encoded, Hash, Published, Reader,
 };
 use rootbook_protocol::{SignedHeader, SliceSummary, Subtree};
-use rootbook_submit::{Kind, Reason};
+use rootbook_submit::{BadRows, Kind};
 
 pub trait Message: Sized + Send + 'static {
     fn write(&self, out: &mut Vec<u8>);
@@ -47,8 +47,8 @@ pub enum Reply {
     Opened,
     /// What the latest steps wrote in each slice.
     Writes(Vec<Bytes>),
-    /// Answers [`Order::Close`] with the range's first bad row. Nothing is staged.
-    Refused(Reason),
+    /// Answers [`Order::Close`] with the range's bad rows. Nothing is staged.
+    Refused(BadRows),
     /// At any time: a restart would replay the deltas after this batch.
     OldestSegment(BatchNumber),
 }
@@ -128,9 +128,9 @@ impl Message for Reply {
                 out.reserve(slices.iter().map(|slice| 4 + slice.len()).sum());
                 slices.iter().for_each(|slice| write_sized(slice, out));
             }
-            Self::Refused(reason) => {
+            Self::Refused(bad_rows) => {
                 out.push(3);
-                serde_json::to_writer(out, reason).expect("a reason has no maps");
+                serde_json::to_writer(out, bad_rows).expect("it has only text for keys");
             }
             Self::OldestSegment(batch) => {
                 out.push(4);
@@ -161,8 +161,8 @@ impl Message for Reply {
                 Self::Deltas(slices, inserts)
             }
             3 => {
-                let reason = serde_json::from_slice(reader.take(reader.rest().len())?);
-                Self::Refused(reason.map_err(|_| UNKNOWN)?)
+                let bad_rows = serde_json::from_slice(reader.take(reader.rest().len())?);
+                Self::Refused(bad_rows.map_err(|_| UNKNOWN)?)
             }
             4 => Self::OldestSegment(BatchNumber(reader.u64()?)),
             5 => Self::Opened,

@@ -13,7 +13,7 @@ use rootbook_io::{Lane, reached};
 use rootbook_protocol::{AssetList, BatchNumber, Header, LedgerId, Published, SliceRange, Slicing};
 use rootbook_raft::LogId;
 use rootbook_replica::{Part, PartitionedRows, Partitioner, RowKeys, StageError, Staged};
-use rootbook_submit::{Kind, Reason, RowsChunk};
+use rootbook_submit::{BadRows, Kind, RowsChunk};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -114,13 +114,12 @@ impl RemoteTree {
         reached!("head: it has sent a close to its workers");
 
         let closed = try_join_all(tree.workers.iter_mut().map(Worker::closed)).await?;
-        let refusals = closed.iter().filter_map(|part| part.as_ref().err().copied());
-        let refusal = refusals.min_by_key(Reason::row);
+        let refusal = BadRows::join(closed.iter().filter_map(|part| part.as_ref().err().cloned()));
         let batch = tree.newest_staged().0 + 1;
         let assets = match (listed, refusal) {
             (Ok(assets), None) => Ok(assets),
-            (Ok(_), Some(first)) => Err(StageError::Refused(first)),
-            (Err(full), _) => Err(full.or_earlier(refusal)),
+            (Ok(_), Some(bad_rows)) => Err(StageError::Refused(bad_rows)),
+            (Err(full), refusal) => Err(full.or_earlier(refusal)),
         };
         let assets = match assets {
             Ok(assets) => assets,
@@ -239,17 +238,17 @@ impl RemoteTree {
 }
 
 fn failed(execution: &Execution, error: StageError) -> Executed {
-    execution.fail(error).ok().expect("a head has no tree to damage").into()
+    execution.fail(error).ok().expect("a head has no tree to damage")
 }
 
 impl Worker {
-    async fn closed(&mut self) -> io::Result<Result<Part, Reason>> {
+    async fn closed(&mut self) -> io::Result<Result<Part, BadRows>> {
         let slices = self.range.slices().count();
         self.next(|reply| match reply {
             Reply::Closed { table, rows_digests } if table.len() == slices => {
                 Some(Ok(Part { table, rows_digests, ..Part::default() }))
             }
-            Reply::Refused(reason) => Some(Err(reason)),
+            Reply::Refused(bad_rows) => Some(Err(bad_rows)),
             _ => None,
         })
         .await

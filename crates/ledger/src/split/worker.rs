@@ -341,7 +341,7 @@ fn obey(
                         reached!("worker: it has sent its summaries");
                         outbox.send(&Reply::Deltas(part.unreported, part.inserts));
                     }
-                    Err(StageError::Refused(reason)) => outbox.send(&Reply::Refused(reason)),
+                    Err(StageError::Refused(bad_rows)) => outbox.send(&Reply::Refused(bad_rows)),
                     Err(damage) => return Err(io::Error::other(damage)),
                 }
             }

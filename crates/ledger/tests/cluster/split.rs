@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rootbook_client::submit::{Kind, Outcome, Reason};
+use rootbook_client::submit::{Kind, Outcome, Reason, Shortfall};
 use rootbook_io::DiskImage;
-use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_protocol::{Amount, BatchId, BatchNumber};
 use rootbook_rpc::{Method, NodeStatus, State, StatusCode};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -134,6 +134,21 @@ async fn five_nodes_go_on_without_a_worker_on_each_of_two_and_stop_without_a_thi
     }
     cluster.boot_worker(leader, 0);
     saved.await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejection_gives_the_shortfall_of_every_entry_whether_or_not_the_leader_is_split() {
+    for workers in [0, 4] {
+        let cluster = start(&[workers]).await;
+        let mut batch = cluster.submitter.open_batch(BatchId(9), None, Kind::Changes);
+        let mut lines = Vec::from_iter((900_000..900_040).map(|account| (account, "BTC", 5)));
+        lines.extend((0..40).map(|n| (900_000 + n, "BTC", -5 - i128::from(n))));
+        changes(&lines).read().unwrap().into_iter().for_each(|row| batch.push(row).unwrap());
+        let shortfalls = batch.shortfalls();
+        assert_eq!(batch.close().await, Outcome::Rejected(Reason::Overdraft { row: 41 }));
+        let expected = (1..40).map(|n| Shortfall { row: 40 + n, amount: Amount(n.into()).into() });
+        assert_eq!(shortfalls.take(), Vec::from_iter(expected));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,20 +1,19 @@
 //! Why a batch fails, by what the caller must do next.
 
-use rootbook_submit::{Malformed, Reason};
+use rootbook_submit::{BadRows, Malformed};
 
 /// Why the open batch cannot be staged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StageError {
     /// What the reader said of the first chunk at fault.
     #[error(transparent)]
     Malformed(Malformed),
-    /// Of all the rows that break a rule, this names the first.
-    #[error(transparent)]
-    Refused(Reason),
-    /// The list has no room for the asset of `row`. `fault` is the first other rule that is broken,
+    #[error("{}", .0.first)]
+    Refused(BadRows),
+    /// The list has no room for the asset of `row`. `fault` has the other rules that are broken,
     /// if the rows of unlisted assets break any.
     #[error("the list of assets is full")]
-    ListFull { row: u32, fault: Option<Reason> },
+    ListFull { row: u32, fault: Option<BadRows> },
     /// Call [`restore`](crate::Replica::restore), which repairs the slice, and give the batch again
     /// from its start.
     #[error("slice {slice} is damaged")]
@@ -28,8 +27,8 @@ impl StageError {
     }
 
     /// With what those slices refused.
-    pub fn or_earlier(self, refusal: Option<Reason>) -> Self {
+    pub fn or_earlier(self, refusal: Option<BadRows>) -> Self {
         let Self::ListFull { row, fault } = self else { return self };
-        Self::ListFull { row, fault: fault.into_iter().chain(refusal).min_by_key(Reason::row) }
+        Self::ListFull { row, fault: BadRows::join(fault.into_iter().chain(refusal)) }
     }
 }

@@ -152,8 +152,8 @@ impl Replica<OpenRecord> {
         let partitioner = partitioner.take().expect("it was opened with the secret");
         let (kind, mut assets) = (partitioner.kind(), None);
         let finished = partitioner.finish();
-        if let Some(&full) = finished.as_ref().err().filter(|it| it.awaits_slices()) {
-            return Err(self.first_fault(full));
+        if let Some(full) = finished.as_ref().err().filter(|it| it.awaits_slices()) {
+            return Err(self.first_fault(full.clone()));
         }
         // The close repeats any error.
         _ = advance(slices, |slices| {
@@ -175,7 +175,7 @@ impl Replica<OpenRecord> {
                 self.discard_after(before);
                 full
             }
-            Err(StageError::Refused(reason)) => full.or_earlier(Some(reason)),
+            Err(StageError::Refused(bad_rows)) => full.or_earlier(Some(bad_rows)),
             Err(other) => other,
         }
     }
@@ -285,6 +285,6 @@ fn advance(
     slices: &mut Result<OpenBatch, StageError>,
     work: impl FnOnce(&mut OpenBatch) -> Result<(), StageError>,
 ) -> Result<(), StageError> {
-    let done = slices.as_mut().map_err(|earlier| *earlier).and_then(work);
-    done.inspect_err(|&error| *slices = Err(error))
+    let done = slices.as_mut().map_err(|earlier| earlier.clone()).and_then(work);
+    done.inspect_err(|error| *slices = Err(error.clone()))
 }

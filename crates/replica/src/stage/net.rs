@@ -1,5 +1,6 @@
 //! The net result of all the rows for one entry, whatever their order.
 
+use rootbook_protocol::Total;
 use rootbook_submit::Sign;
 
 /// A signed sum, `high` × 2^128 + `low`. Each row moves `high` by at most one, so no order of up
@@ -12,7 +13,7 @@ pub struct Net {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutOfRange {
-    Overdraft,
+    Overdraft { by: Total },
     Overflow,
 }
 
@@ -33,7 +34,10 @@ impl Net {
     pub fn applied_to(self, old: u128) -> Result<u128, OutOfRange> {
         match self.add(Sign::Plus, old) {
             Self { high: 0, low } => Ok(low),
-            Self { high: ..0, .. } => Err(OutOfRange::Overdraft),
+            Self { high: high @ ..0, low } => {
+                let wrapped = Total { high: i128::from(high) as u128, low };
+                Err(OutOfRange::Overdraft { by: Total::default().minus(wrapped) })
+            }
             Self { high: 1.., .. } => Err(OutOfRange::Overflow),
         }
     }
@@ -64,6 +68,8 @@ mod tests {
         assert_eq!(net(&[(Plus, MAX - 1)]).applied_to(1), Ok(MAX));
         assert_eq!(net(&[(Plus, MAX)]).applied_to(1), Err(OutOfRange::Overflow));
         assert_eq!(net(&[(Minus, MAX)]).applied_to(MAX), Ok(0));
-        assert_eq!(net(&[(Minus, MAX), (Minus, 1)]).applied_to(MAX), Err(OutOfRange::Overdraft));
+        let overdraft = |high, low| Err(OutOfRange::Overdraft { by: Total { high, low } });
+        assert_eq!(net(&[(Minus, MAX), (Minus, 1)]).applied_to(MAX), overdraft(0, 1));
+        assert_eq!(net(&[(Minus, MAX), (Minus, 8)]).applied_to(0), overdraft(1, 7));
     }
 }

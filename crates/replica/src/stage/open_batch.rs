@@ -9,7 +9,7 @@ use rootbook_hash::Lanes;
 use rootbook_io::Workers;
 use rootbook_protocol::{AssetList, Digest, OpenRecord, SliceSummary};
 use rootbook_store::Error;
-use rootbook_submit::Reason;
+use rootbook_submit::BadRows;
 
 use super::share::{Encoded, Share};
 use super::tagging::Run;
@@ -147,8 +147,8 @@ impl OpenBatch {
             closed.extend(more_closed);
             refusals.extend(more_refusals);
         }
-        if let Some(first) = refusals.into_iter().min_by_key(Reason::row) {
-            return Err(StageError::Refused(first));
+        if let Some(bad_rows) = BadRows::join(refusals) {
+            return Err(StageError::Refused(bad_rows));
         }
 
         closed.sort_unstable_by_key(|it| it.slice);
@@ -161,11 +161,11 @@ impl OpenBatch {
         })
     }
 
-    /// Gives the slices that closed, and the first bad row of each other.
+    /// Gives the slices that closed, and the bad rows of each other.
     fn close_slices(
         &self,
         shares: &mut dyn Iterator<Item = (&mut Slice<OpenRecord>, Share)>,
-    ) -> Result<(Vec<Closed>, Vec<Reason>), StageError> {
+    ) -> Result<(Vec<Closed>, Vec<BadRows>), StageError> {
         let (mut closed, mut refusals, mut unhashed) = (Vec::new(), Vec::new(), Vec::new());
         for (slice, mut share) in shares {
             share.gather(slice, &self.runs);

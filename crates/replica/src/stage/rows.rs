@@ -1,7 +1,7 @@
 //! Rows kept as they came, and read entry by entry in path order.
 
 use rootbook_protocol::{Digest, sha256};
-use rootbook_submit::{Kind, Reason, Sign};
+use rootbook_submit::{BadRows, Kind, Reason, Shortfall, Sign};
 
 use super::net::{Net, OutOfRange};
 use super::tagging::TaggedRow;
@@ -126,11 +126,17 @@ impl<'a> Entry<'a> {
         })
     }
 
-    pub fn blame(self, out_of_range: OutOfRange) -> Reason {
+    pub fn blame(self, out_of_range: OutOfRange) -> BadRows {
         let first = |sign| self.first_moving(Some(sign)).expect("some row took it out of range");
         match out_of_range {
-            OutOfRange::Overdraft => Reason::Overdraft { row: first(Sign::Minus) },
-            OutOfRange::Overflow => Reason::Overflow { row: first(Sign::Plus) },
+            OutOfRange::Overdraft { by: amount } => {
+                let row = first(Sign::Minus);
+                BadRows {
+                    first: Reason::Overdraft { row },
+                    shortfalls: vec![Shortfall { row, amount }],
+                }
+            }
+            OutOfRange::Overflow => Reason::Overflow { row: first(Sign::Plus) }.into(),
         }
     }
 

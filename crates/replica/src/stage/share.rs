@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rootbook_feed::Inserts;
 use rootbook_protocol::{Amount, AssetList, Blinder, OpenRecord, Path, Totals, ValueHash};
 use rootbook_store::Error;
-use rootbook_submit::{Kind, Reason};
+use rootbook_submit::{BadRows, Kind, Reason};
 
 use super::draft::{Draft, Write};
 use super::net::{Net, OutOfRange};
@@ -192,23 +192,23 @@ impl Share {
         self.draft = merge.finish();
     }
 
-    fn first_refusal(&mut self) -> Option<Reason> {
+    fn bad_rows(&mut self) -> Option<BadRows> {
         if self.held.is_empty() && !(self.kind == Kind::Balances && self.has_repeats) {
             return None;
         }
-        let refusals =
-            self.rows.entries_from(0).filter_map(|entry| match entry.duplicate(self.kind) {
-                Some((row, first_row)) => Some(Reason::Duplicate { row, first_row }),
+        BadRows::join(self.rows.entries_from(0).filter_map(
+            |entry| match entry.duplicate(self.kind) {
+                Some((row, first_row)) => Some(Reason::Duplicate { row, first_row }.into()),
                 None => self.held.get(&entry.any_row().path).map(|&(_, fault)| entry.blame(fault)),
-            });
-        refusals.min_by_key(Reason::row)
+            },
+        ))
     }
 
-    /// Brings the slice's totals up to the batch and encodes its delta, or names its first bad row.
-    pub fn close(mut self, slice: &mut Slice<OpenRecord>) -> Result<Encoded, Reason> {
+    /// Brings the slice's totals up to the batch and encodes its delta, or names its bad rows.
+    pub fn close(mut self, slice: &mut Slice<OpenRecord>) -> Result<Encoded, BadRows> {
         self.redraft(slice);
-        if let Some(first) = self.first_refusal() {
-            return Err(first);
+        if let Some(bad_rows) = self.bad_rows() {
+            return Err(bad_rows);
         }
         let mut unreported = self.report();
         self.undone.values().for_each(|&row| encode_write(row, None, &mut unreported));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rootbook_protocol::{Asset, AssetList, Slicing};
-use rootbook_submit::{Kind, Reason};
+use rootbook_submit::{BadRows, Kind, Reason};
 
 use super::error::StageError;
 use super::net::Net;
@@ -47,7 +47,7 @@ impl Unlisted {
             }
         }
         for (asset, row) in first_rows {
-            let full = |_| StageError::ListFull { row, fault: self.first_fault(kind) };
+            let full = |_| StageError::ListFull { row, fault: self.bad_rows(kind) };
             Arc::make_mut(assets).insert(asset).map_err(full)?;
         }
 
@@ -59,11 +59,11 @@ impl Unlisted {
     }
 
     /// Needs no slice, since each of these entries starts at zero.
-    fn first_fault(&mut self, kind: Kind) -> Option<Reason> {
+    fn bad_rows(&mut self, kind: Kind) -> Option<BadRows> {
         let faults = self.rows.entries_from(0).filter_map(|entry| match entry.duplicate(kind) {
-            Some((row, first_row)) => Some(Reason::Duplicate { row, first_row }),
+            Some((row, first_row)) => Some(Reason::Duplicate { row, first_row }.into()),
             None => entry.added_to(Net::default()).applied_to(0).err().map(|it| entry.blame(it)),
         });
-        faults.min_by_key(Reason::row)
+        BadRows::join(faults)
     }
 }

@@ -173,7 +173,10 @@ async fn every_cut_gives_the_models_batch_or_its_refusal() {
                         assert_eq!(staged.rows_digest, digest);
                     }
                     (closed, _) => {
-                        assert_eq!(closed.err(), expected.clone().err().map(StageError::Refused));
+                        let Err(StageError::Refused(bad_rows)) = closed else {
+                            panic!("{:?}", closed.err())
+                        };
+                        assert_eq!(Some(bad_rows.first), expected.clone().err());
                     }
                 }
             }
@@ -217,9 +220,9 @@ async fn the_first_malformed_chunk_is_the_reason_whatever_came_before_or_after()
 
     replica.open(&SECRET, Kind::Changes);
     replica.apply(&[&[overdraft][..], &rows], read).unwrap();
-    assert_eq!(replica.apply(&[201, 300], fail), Err(first));
-    assert_eq!(replica.apply(&[400], fail), Err(first));
-    assert_eq!(replica.apply(&[&rows[..]], read), Err(first));
+    assert_eq!(replica.apply(&[201, 300], fail), Err(first.clone()));
+    assert_eq!(replica.apply(&[400], fail), Err(first.clone()));
+    assert_eq!(replica.apply(&[&rows[..]], read), Err(first.clone()));
     assert_eq!((replica.close().err(), replica.open_rows()), (Some(first), None));
     assert_stages_the_models_batch(replica, &chain, &rows);
 }
@@ -238,10 +241,10 @@ async fn damage_met_in_a_step_is_no_verdict_and_the_batch_goes_in_after_the_repa
     node.replica.open(&SECRET, Kind::Changes);
     node.replica.hurry().ask();
     assert_eq!(node.replica.apply(&[&[overdraft][..], &rows], read), Ok(()));
-    assert_eq!(node.replica.close().err(), Some(damaged));
+    assert_eq!(node.replica.close().err(), Some(damaged.clone()));
 
     node.replica.open(&SECRET, Kind::Changes);
-    assert_eq!(node.replica.apply(&[&[overdraft][..], &rows], read), Err(damaged));
+    assert_eq!(node.replica.apply(&[&[overdraft][..], &rows], read), Err(damaged.clone()));
     assert_eq!(node.replica.close().err(), Some(damaged));
     node.repair(&world).await;
     assert_stages_the_models_batch(&mut node.replica, &chain, &rows);

@@ -140,7 +140,7 @@ async fn stacked_batches_are_the_models_to_the_byte_whatever_was_discarded_or_re
         let duplicate = Reason::Duplicate { row: 5, first_row: 0 };
         assert_eq!(
             node.stage(&chain, BatchNumber(2), 5).err(),
-            Some(StageError::Refused(duplicate))
+            Some(StageError::Refused(duplicate.into()))
         );
         for batch in (2..=4).map(BatchNumber) {
             let (staged, made) = (node.stage(&chain, batch, 0).unwrap(), chain.at(batch));

@@ -11,7 +11,7 @@ use jiff::SignedDuration;
 use rootbook_admin::Cluster;
 use rootbook_client::folder::files::{Readers, replace};
 use rootbook_exchange::{Amount, Row, SavedNote, Sign};
-use rootbook_kafka::{Connector, Cut, Places, Saved, Start, Topic};
+use rootbook_kafka::{Connector, Cut, Places, Saved, Skips, Start, Topic};
 use rootbook_node::stop_signal;
 use rootbook_protocol::{BatchId, BatchNumber};
 use serde_json::{Value, json};
@@ -49,9 +49,9 @@ pub struct Kafka {
     /// Each partition's first offset that the books as of --after lack, as in 0:17,1:0 [default: 0]
     #[arg(long, value_name = "OFFSETS", requires = "after", value_parser = parse_offsets)]
     from: Option<Box<[u64]>>,
-    /// Leave out the events here that would stop it, as in 0:17,2:100-199
-    #[arg(long, value_name = "OFFSETS")]
-    skip: Option<Places>,
+    /// Leave out these events, each as its stop named it, as in 0:17@9f04c2e1,2:100-199@5b1d03aa
+    #[arg(long, value_name = "EVENTS")]
+    skip: Option<Skips>,
     /// Drop an event whose id is among any partition's last N offsets. Each takes about 70 bytes
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     remember: u64,

@@ -52,15 +52,17 @@ fn expect_balances(shell: &Shell, balances: &[(&str, i64)]) {
     });
 }
 
-/// The connector must end with these words, and leave the ledger with these balances.
+/// The connector must end with these words, and leave the ledger with these balances. Gives what it
+/// would have `--skip` name.
 #[track_caller]
-fn expect_stop(shell: &Shell, line: &str, words: &[&str], balances: &[(&str, i64)]) {
+fn expect_stop(shell: &Shell, line: &str, words: &[&str], balances: &[(&str, i64)]) -> String {
     let running = shell.start_with_errors(line);
     let error = (0..100).map(|_| running.next_line()).find(|line| line.starts_with("{\"error\""));
     let error = error.expect("it stops");
     assert!(words.iter().all(|word| error.contains(word)), "{error}");
     assert_eq!(running.wait(), Some(1));
     assert_eq!(shell.run("status -c c --json").json(0)["root"], root_with(shell, balances));
+    error.split("`--skip ").nth(1).and_then(|rest| rest.split('`').next()).unwrap_or("").to_owned()
 }
 
 fn await_words(running: &Running, words: &str) {
@@ -218,17 +220,47 @@ fn each_stop_names_its_event_and_a_way_on_that_works() {
     broker.send(1, &event("2", &[("kim", 1)]).replace("\"X\"", "\"a b\""));
     broker.send(1, &event("3", &[("kim", -5)]));
     broker.send(1, &event("4", &[("lee", 1)]));
-    expect_stop(&shell, &line(""), &["partition 1, offset 1: row 1", "--skip 1:1"], &[("kim", 1)]);
+    let bad = expect_stop(
+        &shell,
+        &line(""),
+        &["partition 1, offset 1: row 1", "--skip 1:1"],
+        &[("kim", 1)],
+    );
     assert!(shell.run("status -c c --json").succeeds().contains("partition 1, offset 1"));
     let words = ["partition 1, offset 2: it would overdraw", "--skip 1:2"];
-    expect_stop(&shell, &line("--skip 1:1 --hold-for 1s"), &words, &[("kim", 1), ("lee", 1)]);
+    let uncovered = expect_stop(
+        &shell,
+        &line(&format!("--skip {bad} --hold-for 1s")),
+        &words,
+        &[("kim", 1), ("lee", 1)],
+    );
     let largest = event("5", &[("lee", 7)]).replace('7', "340282366920938463463");
     broker.send(0, &largest);
     let words = ["partition 0, offset 0: overflow", "--skip 0:0"];
-    expect_stop(&shell, &line("--skip 1:2"), &words, &[("kim", 1), ("lee", 1)]);
-    let _running = shell.start(&line("--skip 1:2,0:0"));
+    let overflow = expect_stop(
+        &shell,
+        &line(&format!("--skip {uncovered}")),
+        &words,
+        &[("kim", 1), ("lee", 1)],
+    );
+    let _running = shell.start(&line(&format!("--skip {uncovered},{overflow}")));
     broker.send(0, &event("6", &[("kim", 1)]));
     expect_balances(&shell, &[("kim", 2), ("lee", 1)]);
+}
+
+/// It set aside 20 early debits a second, and it blamed the largest debit of an account.
+#[test]
+fn one_batch_sets_aside_hundreds_of_early_debits_and_the_true_overdraft() {
+    let broker = Broker::real(2);
+    let shell = Shell::with_cluster(&format!("{ALONE} --ledger-ranges 2"));
+    let _up = shell.up();
+    let own = [1000, -800, -300].map(|amount| event(&amount.to_string(), &[("kim", amount)]));
+    broker.send_together(0, &own);
+    let early = (0..800).map(|n| event(&format!("early-{n}"), &[(&format!("new-{n}"), -5)]));
+    broker.send_together(0, &Vec::from_iter(early));
+    broker.send(1, &event("deposit", &[("lee", 5)]));
+    let words = ["partition 0, offset 2: it would overdraw"];
+    expect_stop(&shell, &connector(&broker, "--hold-for 1s"), &words, &[("kim", 200), ("lee", 5)]);
 }
 
 #[test]
@@ -310,8 +342,8 @@ fn a_new_connector_and_a_remade_batch_may_start_within_a_producers_batch() {
     events[7] = events[6].clone();
     events.push("bad".into());
     broker.send_together(0, &events);
-    expect_stop(&shell, &connector(&broker, ""), &["offset 4"], &[("k\"m", 15)]);
-    let line = connector(&broker, "--remember 1 --skip 0:4");
+    let bad = expect_stop(&shell, &connector(&broker, ""), &["offset 4"], &[("k\"m", 15)]);
+    let line = connector(&broker, &format!("--remember 1 --skip {bad}"));
     expect_stop(&shell, &line, &["offset 9"], &[("k\"m", 15 + 32 + 64 + 256)]);
 
     let files = remake(&shell, &broker, 1);
@@ -363,8 +395,9 @@ fn a_topic_that_has_lost_unread_events_or_was_made_anew_stops_it() {
     mock.with_state(|state| {
         state.topics.get_mut(TOPIC).unwrap().partitions[0].log_start_offset = 3
     });
-    expect_stop(&shell, &line(""), &["lost offsets 1 to 2", "--skip 0:1-2"], &[("kim", 1)]);
-    let running = shell.start_with_errors(&line("--skip 0:1-2"));
+    let lost =
+        expect_stop(&shell, &line(""), &["lost offsets 1 to 2", "--skip 0:1-2"], &[("kim", 1)]);
+    let running = shell.start_with_errors(&line(&format!("--skip {lost}")));
     expect_balances(&shell, &[("kim", 1001)]);
 
     running.signal(Signal::STOP);
