@@ -32,14 +32,31 @@ What it lacks is readers. A proof of an old root needs the replaced entries, whi
 | Case | What happens |
 |---|---|
 | Open form | The note is the amount. The old leaf is hashed again from the change's own tag and asset with that amount, and must equal the one held. That is exact, and needs no fingerprint. It costs four blocks. |
-| Blind form | The note is a 32-bit multiply-shift fingerprint of the path, under multipliers drawn from the system at each opening. |
+| Blind form | The note is an 80-bit fingerprint of the whole path: three multiply-shift hashes, under multipliers drawn from the system at each opening. |
 | A check fails | The step is undone, the entry's record is read from the disk, and both keep their records in memory as *twins*. Hashed paths do that once in about 500 million inserts. |
 | The root differs | Leaves accuse nobody. Evidence is made from the segment and log by the other engine, and checked by the third-party code. Without evidence, the slice is repaired, and that batch is replayed with records. |
 | A cell passes 255 entries, twins pass 4,096, or look-ups pass their budget | The slice goes to the other engine for 1,000 batches. |
 
-**One case is left to chance.** A ledger can sign a root in which a new blind path has pushed out an entry with its key. An auditor accepts that if the fingerprints are equal too: once in 2³², for each auditor by itself.
-Any other try halts it with evidence, every open auditor always refuses, and the next merge finds it by counting whole paths, unless the ledger has put the entry back by then. No engine of 40 bytes an entry can do better without the disk.
-Eight bytes of fingerprint would make it 2⁻⁶⁴ for 1.1 GiB more, and so cost a level of the tree in 16 GiB.
+### How strong the blind check is
+
+A ledger can sign a root in which a new blind path has pushed out an entry with its key. An auditor accepts that only if the fingerprints are equal too. They first had 32 bits, so one such root in 2³² passed.
+Now it is one in 2⁸⁰, for each auditor by itself. A wrong guess halts the auditor with evidence, so there is one try, and no computing improves it.
+SHA-256 gives the same odds to whoever can hash 2⁸⁹ times, and a collision there fools every auditor at no risk. An honest twin tests a guess for free, but a hit has the slice opened again under a new secret.
+
+**It is not exact, and in this memory it cannot be.** The fingerprint decides every change to an entry that is there, and not some rare case. A leaf says nothing of its path without the old value hash.
+So refusing a false path with odds of 2⁻ᵇ takes b bits for each entry, beside the 32 bytes of its leaf, whatever the structure. These are worked out for 300 million entries in 16,000 MiB:
+
+| Check | Bytes an entry | Entries a bucket | Verdict |
+|---|---|---|---|
+| 32 bits | 40 | 9 | Too weak |
+| **80 bits** | 46 | 18 | The most that keeps a million changes a second on 4 cores. Slices go to the disk past about 310 million entries, where they did past 350. |
+| 96 bits | 48 | 36 | Buckets of 36 took the open form 5.6 µs a change |
+| 128 bits | 52 | | Does not fit |
+| The old value hash in memory: exact | 68 | | Needs 22 GiB. `leaves = false` is exact, and as quick as before in 32 GiB. |
+| The old record from the disk: exact | 36 | | One read a change, which was the problem |
+| The old value hash from the feed: exact | 36 | 9 | Half as many bytes again to every blind auditor, and 16 more for each change in every feed server's cache. The store has none, so catching up would read the disk. It belongs with the light auditor's witnesses. |
+
+A sum over each slice of keyed hashes of its paths was no help either. It is exact only once every path has been read, which is at the merge, minutes after the cosignature.
 
 ## Options
 

@@ -172,7 +172,8 @@ fn run<R: Made>(args: &Args) -> Result<()> {
     let mut store =
         Store::new(Arc::new(OsDisk::lock(folder.path())?), slicing, slicing.all(), settings);
     if !args.records {
-        let settings = LeafSettings { from_entries: 0, key_bits: 32, fingerprint_bits: 32 };
+        let [key_bits, fingerprint_bits] = LeafSettings::ALL_BITS;
+        let settings = LeafSettings { from_entries: 0, key_bits, fingerprint_bits };
         store = store.keeping_leaves(settings, &SystemEntropy);
     }
     write_genesis::<R>(args, &store, slicing, &workers, &assets)?;

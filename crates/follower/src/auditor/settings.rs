@@ -20,7 +20,7 @@ pub struct Settings {
     pub leaves: bool,
     /// A slice with fewer entries keeps its records, which at that size costs next to nothing.
     pub leaves_from_entries: u64,
-    /// Of a leaf's key and fingerprint. Only tests want fewer than 32, to make collisions common.
+    /// Of a leaf's key and fingerprint. Only tests want fewer than all, to make collisions common.
     #[serde(skip)]
     pub leaf_bits: [u32; 2],
     /// For how many days an open auditor keeps every batch, to answer from with `--offline`. With
@@ -57,7 +57,7 @@ impl Default for Settings {
             short_slices: true,
             leaves: true,
             leaves_from_entries: 16_384,
-            leaf_bits: [u32::BITS; 2],
+            leaf_bits: LeafSettings::ALL_BITS,
             history_days: 0,
             is_history_stated: false,
             keeper: KeeperSettings::default(),

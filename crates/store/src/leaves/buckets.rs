@@ -12,6 +12,7 @@ use rootbook_hash::Digest;
 use rootbook_protocol::{Form, Record};
 
 use super::amounts::Amounts;
+use super::fingerprint::FINGERPRINT_BITS;
 use crate::prefetch::Prefetcher;
 use crate::tree::{Head, Tree};
 use crate::words::zeroed;
@@ -24,6 +25,7 @@ const LEAST_ROOM: usize = 4096;
 const NO_BLOCK: usize = usize::MAX;
 const KEY: usize = 32;
 const NOTE: usize = 36;
+const FINGERPRINT_BYTES: usize = FINGERPRINT_BITS as usize / 8;
 
 #[derive(Clone, Copy)]
 pub struct Entry {
@@ -54,7 +56,8 @@ pub struct Buckets<R> {
 }
 
 impl<R: Record> Buckets<R> {
-    pub const ENTRY_BYTES: usize = NOTE + if matches!(R::FORM, Form::Open) { 8 } else { 4 };
+    pub const ENTRY_BYTES: usize =
+        NOTE + if matches!(R::FORM, Form::Open) { 8 } else { FINGERPRINT_BYTES };
 
     pub fn for_entries(count: usize) -> Self {
         Self {
@@ -112,7 +115,11 @@ impl<R: Record> Buckets<R> {
         let bytes = self.block(head)?.get(Self::span(at..at + 1))?;
         let note = match R::FORM {
             Form::Open => self.amounts.get(u64::from_ne_bytes(*field(bytes, NOTE)))?,
-            Form::Blind => u32::from_ne_bytes(*field(bytes, NOTE)).into(),
+            Form::Blind => {
+                let mut note = [0; size_of::<u128>()];
+                note[..FINGERPRINT_BYTES].copy_from_slice(&bytes[NOTE..]);
+                u128::from_le_bytes(note)
+            }
         };
         Some(Entry { leaf: *field(bytes, 0), key: u32::from_ne_bytes(*field(bytes, KEY)), note })
     }
@@ -197,7 +204,7 @@ impl<R: Record> Buckets<R> {
         bytes[KEY..NOTE].copy_from_slice(&key.to_ne_bytes());
         match R::FORM {
             Form::Open => bytes[NOTE..].copy_from_slice(&self.amounts.put(note).to_ne_bytes()),
-            Form::Blind => bytes[NOTE..].copy_from_slice(&(note as u32).to_ne_bytes()),
+            Form::Blind => bytes[NOTE..].copy_from_slice(&note.to_le_bytes()[..FINGERPRINT_BYTES]),
         }
     }
 

@@ -8,6 +8,7 @@ use rootbook_hash::{Digest, Hashable, Lanes};
 use rootbook_protocol::{AssetList, Hash, Path, Subtree};
 
 use super::buckets::{Buckets, Edit, Entry};
+use super::fingerprint::Fingerprinter;
 use super::keeping::Keeping;
 use crate::log::Stored;
 use crate::prefetch::Prefetcher;
@@ -32,8 +33,7 @@ pub struct Held<R> {
     /// same cell and key. These are facts, so no undoing need take one back.
     pub known: BTreeMap<Digest, (Path, R)>,
     key_mask: u32,
-    fingerprint_mask: u32,
-    multipliers: [u64; 9],
+    fingerprinter: Fingerprinter,
     /// Kept for their memory.
     keys: Vec<u32>,
     leaves: Vec<Digest>,
@@ -50,16 +50,15 @@ impl<R: Hashable> Held<R> {
     ) -> Result<Self, Error> {
         let lanes = stored.store.lanes;
         let grid = Grid { slice: stored.store.prefix(stored.piece.slice()), levels };
-        let mask = |bits: u32| !u32::MAX.checked_shr(bits).unwrap_or(0);
+        let multipliers = std::array::from_fn(|_| keeping.draw());
         let mut held = Self {
             lanes,
             tree: Arc::new(Tree::empty(grid)),
             buckets: Buckets::for_entries(stored.count() as usize),
             subtree: Subtree { hash: Hash(EMPTY), count: stored.count() },
             known: BTreeMap::new(),
-            key_mask: mask(keeping.settings.key_bits),
-            fingerprint_mask: mask(keeping.settings.fingerprint_bits),
-            multipliers: keeping.draw(),
+            key_mask: !u32::MAX.checked_shr(keeping.settings.key_bits).unwrap_or(0),
+            fingerprinter: Fingerprinter::new(multipliers, keeping.settings.fingerprint_bits),
             keys: Vec::new(),
             leaves: Vec::new(),
         };
@@ -101,19 +100,8 @@ impl<R: Hashable> Held<R> {
 
     #[inline]
     pub fn entry(&self, path: &Path, record: &R, leaf: Digest) -> Entry {
-        let note = record.as_open().map_or_else(|| self.fingerprint(path).into(), |it| it.amount.0);
+        let note = record.as_open().map_or_else(|| self.fingerprinter.of(path), |it| it.amount.0);
         Entry { leaf, key: self.key(path), note }
-    }
-
-    /// Multiply-shift, which is strongly universal: whatever two paths a ledger picks, their
-    /// fingerprints are equal for one choice of the multipliers in 2^32.
-    #[inline]
-    fn fingerprint(&self, path: &Path) -> u32 {
-        let [first, rest @ ..] = self.multipliers;
-        let words = path.0.as_chunks().0.iter().map(|word| u64::from(u32::from_le_bytes(*word)));
-        let sum =
-            words.zip(rest).map(|(word, it)| word.wrapping_mul(it)).fold(first, u64::wrapping_add);
-        (sum >> 32) as u32 & self.fingerprint_mask
     }
 
     pub fn learn(

@@ -6,14 +6,21 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use rootbook_io::Entropy;
 use rootbook_protocol::sha256;
 
+use super::fingerprint::FINGERPRINT_BITS;
+
 /// For a store that proves nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeafSettings {
     /// A smaller slice keeps its records.
     pub from_entries: u64,
-    /// Of a key and a fingerprint, up to 32. Only tests want fewer, to make collisions common.
+    /// Of a key and a fingerprint. Only tests want fewer than [all](Self::ALL_BITS), to make
+    /// collisions common.
     pub key_bits: u32,
     pub fingerprint_bits: u32,
+}
+
+impl LeafSettings {
+    pub const ALL_BITS: [u32; 2] = [u32::BITS, FINGERPRINT_BITS];
 }
 
 /// What a store that keeps leaves has beyond another.

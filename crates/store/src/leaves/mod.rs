@@ -1,19 +1,20 @@
 //! A slice for a node that proves nothing: every leaf's hash in memory, changed where it lies.
 //!
 //! An entry is its leaf, the 32 bits of its path below its cell, which are its *key*, and a note:
-//! 40 bytes in the blind form and 44 in the open. The [`Tree`](crate::tree) above the cells is the
+//! 46 bytes in the blind form and 44 in the open. The [`Tree`](crate::tree) above the cells is the
 //! same as over records. The records themselves are only on the disk, in a [`Log`].
 //!
 //! - No batch reads the disk, unless a new path has the key of an entry that is there. Hashed paths
 //!   do that once in about 500 million inserts. Such *twins* then keep their records in memory.
-//! - The open form is exact. The blind form mistakes a path for another with its key once in 2^32
-//!   tries, by a secret that is drawn anew at each opening. The merge counts whole paths.
+//! - The open form is exact. The blind form tells a path from another with its key by a
+//!   [fingerprint], under a secret that is drawn anew at each opening. The merge counts whole paths.
 //! - It can only agree. Evidence against a batch is made from the records, by [`Stored::replayed`].
 //! - Paths that crowd a cell, or keep sending it to the disk, get [`Error::Crowded`]. The caller
 //!   then opens the slice with its records, whose costs are bounded for any paths.
 
 mod amounts;
 mod buckets;
+mod fingerprint;
 mod held;
 mod keeping;
 mod plan;

@@ -1,15 +1,21 @@
 //! Leaves beside the other engine and a plain map, with keys so short that they often collide.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use rootbook_io::{Aftermath, Disk, DiskFault, Host, Lane, MemoryDisk};
-use rootbook_protocol::{Amount, BatchNumber, BlindRecord, Form, OpenRecord, Path, Subtree};
+use rootbook_io::{Aftermath, Disk, DiskFault, Entropy, Host, Lane, MemoryDisk};
+use rootbook_protocol::{
+    Amount, BatchNumber, BlindRecord, Form, OpenRecord, Path, Subtree, sha256,
+};
 use rootbook_store::{Choice, Engine, Error, LeafSettings, Leaves, Log, Merger, Replayed, Store};
 
 use crate::rig::*;
+
+/// The bits of a whole fingerprint.
+const FULL: u32 = LeafSettings::ALL_BITS[1];
 
 /// One slice of leaves, and the rig that it must agree with.
 struct Pair<R> {
@@ -87,7 +93,7 @@ impl<R: Sample> Pair<R> {
             return self.after_false_match();
         }
         let changes = |it: &R| old(it) != Some(*it).filter(|it| !it.is_delete());
-        if self.bits.1 == 32 || R::FORM == Form::Open {
+        if self.bits.1 == FULL || R::FORM == Form::Open {
             assert_eq!(replayed.is_strict, records.iter().all(changes));
         }
         if R::FORM == Form::Open {
@@ -99,7 +105,7 @@ impl<R: Sample> Pair<R> {
 
     /// Does as an auditor whose leaves differ: asks the records, and opens the slice again.
     fn after_false_match(&mut self) {
-        assert!(R::FORM == Form::Blind && self.bits.1 < 32, "only a short fingerprint misleads");
+        assert!(R::FORM == Form::Blind && self.bits.1 < FULL, "only a short fingerprint misleads");
         self.false_matches += 1;
         self.discard_after(self.rig.batch() - 1);
         self.publish();
@@ -115,7 +121,7 @@ impl<R: Sample> Pair<R> {
         deltas.iter().for_each(|delta| self.rig.stage(delta.clone()));
         self.leaves.apply_merged(self.rig.batch(), &ASSETS, &deltas.concat()).unwrap();
         if self.leaves.subtree() != self.rig.slices[0].subtree() {
-            assert!(R::FORM == Form::Blind && self.bits.1 < 32);
+            assert!(R::FORM == Form::Blind && self.bits.1 < FULL);
             self.discard_after(self.published);
         }
         self.publish();
@@ -189,8 +195,8 @@ fn leaves_agree_with_records_and_the_model_however_short_their_keys() {
     for seed in 0..3 {
         for key_bits in [0, 2, 5, 32] {
             wander::<OpenRecord>(seed, (key_bits, 0), false);
-            wander::<BlindRecord>(seed, (key_bits, 32), false);
-            wander::<BlindRecord>(seed, (key_bits, 32), true);
+            wander::<BlindRecord>(seed, (key_bits, FULL), false);
+            wander::<BlindRecord>(seed, (key_bits, FULL), true);
         }
     }
 }
@@ -217,7 +223,50 @@ fn pushes_out<R: Sample>(bits: (u32, u32)) -> (Pair<R>, bool) {
 #[test]
 fn no_entry_passes_for_another_with_its_key() {
     assert!(!pushes_out::<OpenRecord>((0, 0)).1);
-    assert!(!pushes_out::<BlindRecord>((0, 32)).1);
+    assert!(!pushes_out::<BlindRecord>((0, FULL)).1);
+}
+
+/// A secret that the test knows, in place of a ledger's luck.
+struct Known;
+
+impl Entropy for Known {
+    fn next_u64(&self) -> u64 {
+        0
+    }
+}
+
+/// Two paths with one cell and key, and 32 bits of their fingerprints in common under [`Known`].
+fn lucky_pair() -> [[u8; 32]; 2] {
+    let draw = |number: u64| sha256(&[&[0; 32], &number.to_be_bytes()]).as_chunks().0[0];
+    let multipliers = Vec::from_iter((1..9).map(draw).map(u64::from_be_bytes));
+    let mut seen = BTreeMap::new();
+    let rng = &mut rng(1);
+    loop {
+        let mut path = [0; 32];
+        rng.fill(&mut path[16..]);
+        let words = path.as_chunks().0.iter().map(|word| u64::from(u32::from_le_bytes(*word)));
+        let products = words.zip(&multipliers).map(|(word, it)| word.wrapping_mul(*it));
+        let sum = products.fold(u64::from_be_bytes(draw(0)), u64::wrapping_add);
+        if let Some(other) = seen.insert(sum >> 32, path) {
+            return [other, path];
+        }
+    }
+}
+
+/// With fingerprints of 32 bits, this root was accepted.
+#[test]
+fn a_ledger_that_guesses_32_bits_of_a_fingerprint_pushes_nothing_out() {
+    let [held, new] = lucky_pair().map(|path| BlindRecord::new(path, path[31] as u64 + 1));
+    let setup = Setup::new(0, 4, 1);
+    let disk = Arc::new(MemoryDisk::new());
+    drop(Rig::on(disk.clone(), &setup, [held]));
+    let settings = LeafSettings { from_entries: 0, key_bits: 32, fingerprint_bits: FULL };
+    let store = setup.store(disk).keeping_leaves(settings, &Known);
+    let (Engine::Leaves(mut leaves), _) = open(&store, 0, Choice::Best) else {
+        panic!("it is held as leaves")
+    };
+    apply(&mut leaves, &[new]).unwrap();
+    assert_eq!(leaves.subtree(), subtree(&by_path([held, new])));
 }
 
 #[test]
@@ -231,7 +280,7 @@ fn a_lucky_guess_of_the_fingerprint_is_found_by_the_merge() {
 #[test]
 fn a_delete_under_another_asset_is_not_strict() {
     let held = OpenRecord::new([4; 32], 9);
-    let mut pair = Pair::new((32, 32), vec![held]);
+    let mut pair = Pair::new((32, FULL), vec![held]);
     let replayed =
         apply(&mut pair.leaves, &[OpenRecord { asset: 1, amount: Amount::ZERO, ..held }]);
     let Replayed { is_strict, replaced, .. } = replayed.unwrap();
@@ -246,7 +295,7 @@ fn a_crowd_is_refused_without_a_trace_and_its_slice_opens_with_records() {
         BlindRecord::new(key, 1)
     });
     let crowd = Vec::from_iter(crowd);
-    let mut pair = Pair::new((32, 32), crowd[..100].to_vec());
+    let mut pair = Pair::new((32, FULL), crowd[..100].to_vec());
     assert!(matches!(apply(&mut pair.leaves, &crowd[100..]), Err(Error::Crowded)));
     pair.stage(crowd[100..200].to_vec());
 
@@ -260,7 +309,7 @@ fn a_crowd_is_refused_without_a_trace_and_its_slice_opens_with_records() {
 fn write_logs<R: Sample>(fault: Option<(u64, DiskFault)>) -> (Pair<R>, u64) {
     let rng = &mut rng(5);
     let keys = keys(rng, 60);
-    let mut pair = Pair::new((32, 32), updates::<R>(rng, &keys, 60, 0.0));
+    let mut pair = Pair::new((32, FULL), updates::<R>(rng, &keys, 60, 0.0));
     let before = pair.disk.calls();
     fault.inspect(|&(calls, fault)| pair.disk.fail_after(calls, fault));
     for batch in 0..20 {
@@ -306,7 +355,7 @@ fn a_flipped_bit_in_the_log_is_found_and_a_start_takes_what_comes_before_it() {
     let with_log = || {
         let keys = keys(&mut rng(2), 50);
         let mut pair =
-            Pair::new((32, 32), Vec::from_iter(keys.iter().map(|&it| BlindRecord::new(it, 1))));
+            Pair::new((32, FULL), Vec::from_iter(keys.iter().map(|&it| BlindRecord::new(it, 1))));
         for &key in &keys[..3] {
             pair.stage(vec![BlindRecord::new(key, 2)]);
         }
@@ -330,7 +379,7 @@ fn flipped_bits_in_memory_never_panic_or_reach_the_disk() {
     for seed in 0..300 {
         let rng = &mut rng(seed);
         let keys = keys(rng, 100);
-        let mut pair = Pair::new((32, 32), updates::<OpenRecord>(rng, &keys, 100, 0.0));
+        let mut pair = Pair::new((32, FULL), updates::<OpenRecord>(rng, &keys, 100, 0.0));
         pair.leaves.handle().flip_bit(&Path(keys[0]), 9, 256 + seed as usize % 64);
         for _ in 0..10 {
             let records = sorted(updates(rng, &keys, 30, 0.3));
@@ -369,7 +418,7 @@ fn steady_writes(capacity_share: Option<f64>) -> (f64, f64) {
     drop(Rig::on(Arc::new(disk.clone()), &setup, keys.iter().map(|&key| BlindRecord::new(key, 9))));
     let segments = disk.used_bytes() as f64;
     disk.set_capacity(capacity_share.map(|share| (share * segments) as u64));
-    let store = store(&setup, &disk, &host, (32, 32));
+    let store = store(&setup, &disk, &host, (32, FULL));
     let mut slices =
         Vec::from_iter((0..16).map(|slice| match open(&store, slice, Choice::Best).0 {
             Engine::Leaves(leaves) => leaves,
@@ -393,7 +442,7 @@ fn steady_writes(capacity_share: Option<f64>) -> (f64, f64) {
             written += done.bytes_written;
         }
     }
-    let store = self::store(&setup, &disk.power_cut(harshest_seed()), &host, (32, 32));
+    let store = self::store(&setup, &disk.power_cut(harshest_seed()), &host, (32, FULL));
     let stored = Vec::from_iter((0..16).map(|slice| store.stored::<BlindRecord>(slice).unwrap()));
     let common = stored.iter().map(|it| it.batch()).min().unwrap();
     for (slice, stored) in stored.into_iter().enumerate() {
@@ -421,7 +470,7 @@ fn slices_that_do_not_fit_keep_their_records_and_the_rest_stay_within_the_memory
     drop(Rig::on(Arc::new(disk.clone()), &setup, genesis));
     let held = [1, 3, 4, 5, 6, 7, 0].map(|memory_mib| {
         setup.settings.memory_mib = memory_mib;
-        let store = store(&setup, &disk, &host, (32, 32));
+        let store = store(&setup, &disk, &host, (32, FULL));
         let engines = (0..8).map(|slice| open::<BlindRecord>(&store, slice, Choice::Best).0);
         let engines = engines.inspect(|engine| assert!(engine.suits_its_size()));
         let bytes = Vec::from_iter(engines.filter_map(|engine| match engine {
@@ -431,20 +480,20 @@ fn slices_that_do_not_fit_keep_their_records_and_the_rest_stay_within_the_memory
         assert!(memory_mib == 0 || bytes.iter().sum::<u64>() <= (memory_mib << 20) / 12 * 11);
         bytes.len()
     });
-    assert_eq!(held, [0, 3, 5, 7, 8, 8, 8]);
+    assert_eq!(held, [0, 2, 4, 5, 7, 8, 8]);
 }
 
 #[test]
 fn a_growing_slice_reuses_its_memory_and_asks_to_be_opened_again() {
     let keys = keys(&mut rng(6), 60_000);
     let records = Vec::from_iter(keys.iter().map(|&key| BlindRecord::new(key, 1)));
-    let mut pair = Pair::new((32, 32), records[..12_000].to_vec());
+    let mut pair = Pair::new((32, FULL), records[..12_000].to_vec());
     for more in records[12_000..].chunks(4000) {
         pair.stage(more.to_vec());
         pair.publish();
     }
     pair.stage(Vec::new());
-    assert!(pair.leaves.memory_bytes() < 60_000 * 41 + (80 << 11));
+    assert!(pair.leaves.memory_bytes() < 60_000 * 47 + (80 << 11));
     assert!(!Engine::Leaves(pair.leaves).suits_its_size());
 }
 
@@ -453,7 +502,7 @@ fn either_engine_goes_on_from_where_the_other_is_even_on_a_full_disk() {
     for is_full in [false, true] {
         let rng = &mut rng(7);
         let keys = keys(rng, 3000);
-        let mut pair = Pair::new((32, 32), updates::<OpenRecord>(rng, &keys, 3000, 0.0));
+        let mut pair = Pair::new((32, FULL), updates::<OpenRecord>(rng, &keys, 3000, 0.0));
         (0..3).for_each(|_| pair.stage(updates(rng, &keys, 200, 0.3)));
         pair.publish();
         pair.log().append(BatchNumber::MAX).unwrap();
