@@ -1,17 +1,24 @@
 //! What a slice owes in each asset.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
+
+use sha2::{Digest as _, Sha256};
 
 use crate::amount::write_units;
 use crate::codec::{preamble, require, serde_as_text, sha256};
 use crate::{Amount, AssetIndex, Blinder, DecodeError, Digest, Encoded, OpenRecord, Reader};
 
 const KIND: u8 = b'N';
-/// Totals of the assets below this index are found by their place, which is quickest. A place for
-/// every asset would take 2 MiB in each version of each slice, however few entries it has.
-const PLACED_ASSETS: usize = 2048;
+/// Totals are kept in pages of this many assets, which copies share until they change them. So a
+/// batch pays for the pages that it touches, however many assets are listed.
+const PAGE_ASSETS: usize = 128;
+const ENCODED_BYTES: usize = size_of::<AssetIndex>() + size_of::<Total>();
+
+type Page = [Total; PAGE_ASSETS];
+
+static EMPTY_PAGE: Page = [Total { high: 0, low: 0 }; PAGE_ASSETS];
 
 /// A sum of amounts, modulo 2^256. No tree has enough entries to wrap it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +40,19 @@ impl Total {
     pub fn minus(self, other: Self) -> Self {
         let (low, borrow) = self.low.overflowing_sub(other.low);
         Self { high: self.high.wrapping_sub(other.high).wrapping_sub(borrow.into()), low }
+    }
+
+    pub fn from_be_bytes(bytes: [u8; 32]) -> Self {
+        let halves = bytes.as_chunks().0;
+        Self { high: u128::from_be_bytes(halves[0]), low: u128::from_be_bytes(halves[1]) }
+    }
+
+    #[inline]
+    pub fn to_be_bytes(self) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        bytes[..16].copy_from_slice(&self.high.to_be_bytes());
+        bytes[16..].copy_from_slice(&self.low.to_be_bytes());
+        bytes
     }
 
     /// In whole coins, to about 15 digits. It is for metrics, and never for the books.
@@ -58,17 +78,18 @@ impl From<Amount> for Total {
 
 impl fmt::Display for Total {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // Long division by ten, a byte at a time.
-        let mut quotient = [self.high.to_be_bytes(), self.low.to_be_bytes()].concat();
+        // Long division, 19 digits at a time, until the rest is a number that can be printed.
+        const DIVISOR: u128 = 10_u128.pow(19);
+        let mut quotient = *self;
         let mut units = String::new();
-        while quotient.iter().any(|&byte| byte != 0) {
-            let mut remainder = 0;
-            for byte in &mut quotient {
-                let dividend = remainder * 256 + u16::from(*byte);
-                (*byte, remainder) = ((dividend / 10) as u8, dividend % 10);
-            }
-            units.insert(0, char::from(b'0' + remainder as u8));
+        while quotient.high != 0 {
+            let upper = (quotient.high % DIVISOR) << 64 | quotient.low >> 64;
+            let lower = (upper % DIVISOR) << 64 | u128::from(quotient.low as u64);
+            let low = (upper / DIVISOR) << 64 | (lower / DIVISOR);
+            quotient = Self { high: quotient.high / DIVISOR, low };
+            units.insert_str(0, &format!("{:019}", lower % DIVISOR));
         }
+        units.insert_str(0, &quotient.low.to_string());
         write_units(formatter, &units)
     }
 }
@@ -92,49 +113,62 @@ impl FromStr for Total {
 
 serde_as_text!(Total);
 
-/// A total for each asset.
+/// A total for each asset. A copy is cheap.
 #[derive(Clone, Debug, Default)]
 pub struct Totals {
-    placed: Vec<Total>,
-    later: BTreeMap<AssetIndex, Total>,
+    pages: Vec<Option<Arc<Page>>>,
 }
 
 impl Totals {
     #[inline]
     pub fn add(&mut self, record: &OpenRecord) {
-        let total = self.slot(record.asset);
-        *total = total.plus(record.amount.into());
+        self.raise(record.asset, record.amount.into());
     }
 
     #[inline]
     pub fn remove(&mut self, record: &OpenRecord) {
-        let total = self.slot(record.asset);
-        *total = total.minus(record.amount.into());
+        self.raise(record.asset, Total::default().minus(record.amount.into()));
+    }
+
+    /// Modulo 2^256, so it can lower a total too.
+    #[inline]
+    pub fn raise(&mut self, asset: AssetIndex, by: Total) {
+        let total = self.slot(asset);
+        *total = total.plus(by);
     }
 
     /// Adds the totals of other entries.
     pub fn merge(&mut self, other: &Self) {
-        for (asset, theirs) in other.iter() {
-            let total = self.slot(asset);
-            *total = total.plus(theirs);
-        }
+        other.iter().for_each(|(asset, theirs)| self.raise(asset, theirs));
     }
 
     /// The totals other than zero, by rising asset index.
     pub fn iter(&self) -> impl Iterator<Item = (AssetIndex, Total)> {
-        let placed = (0..=AssetIndex::MAX).zip(self.placed.iter().copied());
-        let all = placed.chain(self.later.iter().map(|(asset, total)| (*asset, *total)));
-        all.filter(|(_, total)| *total != Total::default())
+        self.pages().flatten()
     }
 
-    /// Roughly.
-    pub fn memory_bytes(&self) -> usize {
-        (self.placed.len() + 2 * self.later.len()) * size_of::<Total>()
+    /// Each asset whose total differs, with the `earlier` one and then its own. Pages that the two
+    /// share cost nothing.
+    pub fn changes_since(&self, earlier: &Self) -> impl Iterator<Item = (AssetIndex, [Total; 2])> {
+        let numbers = 0..self.pages.len().max(earlier.pages.len());
+        let pages = numbers.map(|number| (number, earlier.page(number), self.page(number)));
+        pages.filter(|(_, old, new)| !std::ptr::eq(*old, *new)).flat_map(|(number, old, new)| {
+            let totals = old.iter().zip(new).map(|(old, new)| [*old, *new]);
+            assets_of(number).zip(totals).filter(|(_, [old, new])| old != new)
+        })
+    }
+
+    /// Roughly the memory that it shares with no copy.
+    pub fn unshared_bytes(&self) -> usize {
+        let own = self.pages.iter().flatten().filter(|page| Arc::strong_count(page) == 1);
+        size_of_val(&self.pages[..]) + own.count() * size_of::<Page>()
     }
 
     /// Stays the same while the slice is untouched, so it can be kept from batch to batch.
     pub fn digest(&self) -> Digest {
-        Digest::of(&self.encode())
+        let mut hasher = Sha256::new();
+        self.encode_in_parts(|part| hasher.update(part));
+        Digest(hasher.finalize().into())
     }
 
     /// What the slice table holds, given [`Self::digest`].
@@ -142,17 +176,46 @@ impl Totals {
         Digest(sha256(&[&[0x04], &blinder.0, &digest.0]))
     }
 
+    fn page(&self, number: usize) -> &Page {
+        self.pages.get(number).and_then(Option::as_deref).unwrap_or(&EMPTY_PAGE)
+    }
+
+    /// The totals other than zero of each page.
+    fn pages(&self) -> impl Iterator<Item = impl Iterator<Item = (AssetIndex, Total)>> {
+        self.pages.iter().enumerate().filter_map(|(number, page)| {
+            let totals = assets_of(number).zip(page.as_ref()?.iter().copied());
+            Some(totals.filter(|(_, total)| *total != Total::default()))
+        })
+    }
+
+    fn encode_in_parts(&self, mut take: impl FnMut(&[u8])) {
+        take(&preamble(KIND));
+        take(&(self.pages().map(Iterator::count).sum::<usize>() as u32).to_be_bytes());
+        let mut encoded = [[0; ENCODED_BYTES]; PAGE_ASSETS];
+        for page in self.pages() {
+            let mut count = 0;
+            for (asset, total) in page {
+                encoded[count][..size_of::<AssetIndex>()].copy_from_slice(&asset.to_be_bytes());
+                encoded[count][size_of::<AssetIndex>()..].copy_from_slice(&total.to_be_bytes());
+                count += 1;
+            }
+            take(encoded[..count].as_flattened());
+        }
+    }
+
     #[inline]
     fn slot(&mut self, asset: AssetIndex) -> &mut Total {
-        let index = usize::from(asset);
-        if index >= PLACED_ASSETS {
-            return self.later.entry(asset).or_default();
+        let number = usize::from(asset) / PAGE_ASSETS;
+        if number >= self.pages.len() {
+            self.pages.resize(number + 1, None);
         }
-        if index >= self.placed.len() {
-            self.placed.resize(index + 1, Total::default());
-        }
-        &mut self.placed[index]
+        let page = self.pages[number].get_or_insert_with(|| Arc::new(EMPTY_PAGE));
+        &mut Arc::make_mut(page)[usize::from(asset) % PAGE_ASSETS]
     }
+}
+
+fn assets_of(page: usize) -> impl Iterator<Item = AssetIndex> {
+    (page * PAGE_ASSETS..(page + 1) * PAGE_ASSETS).map(|index| index as AssetIndex)
 }
 
 impl PartialEq for Totals {
@@ -165,13 +228,7 @@ impl Eq for Totals {}
 
 impl Encoded for Totals {
     fn write(&self, out: &mut Vec<u8>) {
-        out.extend(preamble(KIND));
-        out.extend((self.iter().count() as u32).to_be_bytes());
-        for (asset, total) in self.iter() {
-            out.extend(asset.to_be_bytes());
-            out.extend(total.high.to_be_bytes());
-            out.extend(total.low.to_be_bytes());
-        }
+        self.encode_in_parts(|part| out.extend_from_slice(part));
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -201,18 +258,45 @@ mod tests {
             totals.add(&record(asset, 3));
         }
         totals.remove(&record(40_000, 3));
-        assert!(totals.placed.capacity() + totals.later.len() < 5000);
+        assert!(totals.unshared_bytes() < 32 << 10);
 
         let mut expected = b"RBN\x01\0\0\0\x04".to_vec();
         for (asset, units) in [(0_u16, 3), (2047, 3), (2048, 3), (65_535, 6)] {
             expected.extend([&asset.to_be_bytes()[..], &[0; 31], &[units]].concat());
         }
         assert_eq!(totals.encode(), expected);
+        assert_eq!(totals.digest(), Digest::of(&expected));
         assert_eq!(Totals::decode(&expected), Ok(totals));
         let (head, last_two) = expected.split_at(expected.len() - 68);
         let (third, fourth) = last_two.split_at(34);
         for disordered in [[head, fourth, third], [head, third, third]] {
             assert!(Totals::decode(&disordered.concat()).is_err());
+        }
+    }
+
+    #[test]
+    fn a_copy_takes_only_the_pages_that_it_changes_and_names_those_changes() {
+        let one = Total::from(Amount(1));
+        let mut all = Totals::default();
+        (0..60_000).for_each(|asset| all.raise(asset, one));
+        let mut later = all.clone();
+        for asset in [300, 301, 65_535] {
+            later.raise(asset, one);
+        }
+        assert!(later.unshared_bytes() < 16 << 10);
+        let two = one.plus(one);
+        let changes = [(300, [one, two]), (301, [one, two]), (65_535, [Total::default(), one])];
+        assert!(later.changes_since(&all).eq(changes));
+        assert!(all.changes_since(&later).eq(changes.map(|(asset, [a, b])| (asset, [b, a]))));
+    }
+
+    #[test]
+    fn totals_of_every_length_are_printed_digit_for_digit() {
+        for digits in 1..=59 {
+            for pattern in ["9", "10", "1000000000000000000000", "123456789"] {
+                let text = String::from_iter(pattern.chars().cycle().take(digits));
+                assert_eq!(text.parse::<Total>().unwrap().to_string(), text);
+            }
         }
     }
 }

@@ -1,10 +1,15 @@
 //! What the open form adds to a slice: its totals by asset.
 
+use std::any::Any;
 use std::sync::Arc;
 
 pub use rootbook_hash::Hashable as StoredRecord;
-use rootbook_protocol::{Blinder, Digest, Encoded, Form, Reader, Totals};
-use rootbook_store::Note;
+use rootbook_protocol::{AssetIndex, Blinder, Digest, Form, Total, Totals};
+use rootbook_store::{Note, NoteParts};
+
+/// In a note, each total has its asset's number. The blinder follows, and whether it is known.
+const BLINDER_PART: u32 = AssetIndex::MAX as u32 + 1;
+const IS_KNOWN_PART: u32 = BLINDER_PART + 1;
 
 /// Counts records into `totals`. Blind ones add nothing.
 pub fn count_in<R: StoredRecord>(totals: &mut Totals, records: &[R]) {
@@ -28,13 +33,16 @@ pub struct SliceTotals {
     pub totals: Arc<Totals>,
     /// Kept so that an untouched slice costs one hash a batch, however many assets there are.
     digest: Digest,
+    /// The memory that it does not share with the batch before.
+    own_bytes: usize,
     /// `None` in the blind form, and at the batch of a segment from disk, which does not record it.
     pub blinder: Option<Blinder>,
 }
 
 impl SliceTotals {
     pub fn new(totals: Totals, blinder: Option<Blinder>) -> Self {
-        Self { digest: totals.digest(), totals: Arc::new(totals), blinder }
+        let own_bytes = totals.unshared_bytes();
+        Self { digest: totals.digest(), own_bytes, totals: Arc::new(totals), blinder }
     }
 
     pub fn after<R: StoredRecord>(
@@ -43,7 +51,7 @@ impl SliceTotals {
         blinder: Option<Blinder>,
     ) -> Self {
         if R::FORM == Form::Blind || changes.len() == 0 {
-            return Self { blinder, ..self.clone() };
+            return Self { blinder, own_bytes: 0, ..self.clone() };
         }
         let mut totals = Totals::clone(&self.totals);
         count_changes(&mut totals, changes);
@@ -72,22 +80,81 @@ impl SliceTotals {
         self.commitment().is_some_and(|ours| ours != signed)
     }
 
-    pub fn from_note(bytes: &[u8]) -> Option<Self> {
-        let mut reader = Reader::new(bytes);
-        let blinder = reader.flag().ok()?.then(|| reader.array().map(Blinder)).transpose().ok()?;
-        Some(Self::new(Totals::decode(reader.rest()).ok()?, blinder))
+    pub fn from_note(mut parts: NoteParts) -> Option<Self> {
+        let blinder = Blinder(parts.remove(&BLINDER_PART).unwrap_or_default());
+        let blinder = parts.remove(&IS_KNOWN_PART).map(|_| blinder);
+        let mut totals = Totals::default();
+        for (number, total) in parts {
+            totals.raise(number.try_into().ok()?, Total::from_be_bytes(total));
+        }
+        Some(Self::new(totals, blinder))
     }
 }
 
 impl Note for SliceTotals {
-    fn encode(&self) -> Vec<u8> {
-        let mut out = vec![self.blinder.is_some().into()];
-        out.extend(self.blinder.iter().flat_map(|blinder| blinder.0));
-        self.totals.write(&mut out);
-        out
+    fn flips(&self, earlier: Option<&dyn Note>) -> Vec<(u32, [u8; 32])> {
+        let none = Totals::default();
+        let earlier = earlier.and_then(|note| (note as &dyn Any).downcast_ref::<Self>());
+        let totals = self.totals.changes_since(earlier.map_or(&none, |it| &it.totals));
+        let totals = totals.map(|(asset, both)| (asset.into(), both.map(Total::to_be_bytes)));
+        let blinders = [earlier.and_then(|it| it.blinder), self.blinder];
+        let others = [
+            (BLINDER_PART, blinders.map(|it| it.unwrap_or_default().0)),
+            (IS_KNOWN_PART, blinders.map(|it| [it.is_some().into(); 32])),
+        ];
+        let changed = totals.chain(others).filter(|(_, [old, new])| old != new);
+        let xor = |[old, new]: [[u8; 32]; 2]| std::array::from_fn(|at| old[at] ^ new[at]);
+        changed.map(|(number, both)| (number, xor(both))).collect()
     }
 
     fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.totals.memory_bytes()
+        size_of::<Self>() + self.own_bytes
+    }
+}
+
+/// The sum of some slices' totals, which follows them at the cost of what has changed.
+#[derive(Default)]
+pub struct RunningSum {
+    slices: Vec<Arc<Totals>>,
+    sum: Totals,
+}
+
+impl RunningSum {
+    pub fn of(&mut self, slices: Vec<Arc<Totals>>) -> Totals {
+        if slices.len() != self.slices.len() {
+            *self = Self { slices: vec![Arc::default(); slices.len()], sum: Totals::default() };
+        }
+        let both = self.slices.iter().zip(&slices).filter(|(old, new)| !Arc::ptr_eq(old, new));
+        for (asset, [old, new]) in both.flat_map(|(old, new)| new.changes_since(old)) {
+            self.sum.raise(asset, new.minus(old));
+        }
+        self.slices = slices;
+        self.sum.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rootbook_protocol::Amount;
+
+    use super::*;
+
+    #[test]
+    fn a_running_sum_follows_slices_that_rise_fall_come_and_go() {
+        let mut running = RunningSum::default();
+        let mut slices = vec![Totals::default(); 3];
+        for step in 0..200_u16 {
+            let asset = step % 7 * 9000;
+            let slice = &mut slices[usize::from(step) % 3];
+            let held = slice.iter().find(|it| it.0 == asset).map(|it| it.1);
+            slice.raise(
+                asset,
+                held.map_or(Amount(step.into()).into(), |it| Total::default().minus(it)),
+            );
+            let held = &slices[..if step % 50 == 9 { 2 } else { 3 }];
+            let mut expected = Totals::default();
+            held.iter().for_each(|slice| expected.merge(slice));
+            assert_eq!(running.of(held.iter().cloned().map(Arc::new).collect()), expected);
+        }
     }
 }

@@ -82,7 +82,7 @@ mod undo;
 mod view;
 mod words;
 
-pub use cache::{Note, Saved, Saver, Unusable};
+pub use cache::{Note, NoteParts, Saved, Saver, Unusable};
 pub use compactor::{Compacted, Compactor};
 pub use engine::{Choice, Engine};
 pub use error::{ApplyError, Damage, Error, Flaw};

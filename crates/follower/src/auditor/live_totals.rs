@@ -96,6 +96,9 @@ impl Meters {
         for (asset, meters) in assets {
             let total = totals.get(asset).copied().unwrap_or_default();
             let before = std::mem::replace(&mut meters.total, total);
+            if total == before {
+                continue;
+            }
             let jump = if follows { total.jump_from(before) } else { 0.0 };
             meters.largest_jump_of_period = meters.largest_jump_of_period.max(jump);
             meters.jump.set(meters.jump.get().max(jump));

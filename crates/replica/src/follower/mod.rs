@@ -49,7 +49,7 @@ use crate::dispute::confirm;
 use crate::refit::only_crowded;
 use crate::replay::Mismatch;
 use crate::restore::{Duty, Goal, Sources};
-use crate::totals::StoredRecord;
+use crate::totals::{RunningSum, StoredRecord};
 use crate::{Reader, Replica, RestoreError, Settings};
 
 /// Each may hold megabytes.
@@ -80,6 +80,7 @@ pub struct Follower<R = OpenRecord> {
     kept_header: Option<KeptHeader>,
     owed_from: Option<Shared<BoxFuture<'static, Option<BatchNumber>>>>,
     short_slices: ShortSlices,
+    running_sum: RunningSum,
 }
 
 /// Why the loop stopped taking batches.
@@ -125,6 +126,7 @@ impl<R: StoredRecord> Follower<R> {
             kept_header,
             owed_from: None,
             short_slices,
+            running_sum: RunningSum::default(),
         }
     }
 
@@ -401,7 +403,7 @@ impl<R: StoredRecord> Follower<R> {
                 metrics.start().end();
             }
             replayed = batch.number();
-            let totals = self.held_totals(start.slices, &info);
+            let totals = self.held_totals(start.slices, info.clone());
             let audited = self.audited(&totals);
             pending.push((Accepted { signed: info.signed(), ..start }, totals), audited, files);
             if let Some(outlet) = &mut self.outlet
@@ -453,20 +455,21 @@ impl<R: StoredRecord> Follower<R> {
     }
 
     /// `info` is of the batch that was replayed last.
-    fn held_totals(&self, range: SliceRange, info: &Arc<BatchInfo>) -> BatchTotals {
+    fn held_totals(&mut self, range: SliceRange, info: Arc<BatchInfo>) -> BatchTotals {
         let slices = self.replica.slices.values().map(|slice| slice.slice_totals().totals.clone());
-        BatchTotals { info: info.clone(), range, slices: slices.collect() }
+        let sum = self.running_sum.of(slices.collect());
+        BatchTotals { info, range, slices: self.replica.slices.len(), sum }
     }
 
     /// Only an open auditor of every slice saves them.
     fn audited(&self, totals: &BatchTotals) -> Option<BatchTotals> {
         let is_open_auditor = R::FORM == Form::Open && self.kept_header.is_some();
-        let is_whole = totals.slices.len() == totals.info.published.table.len();
+        let is_whole = totals.slices == totals.info.published.table.len();
         (is_open_auditor && is_whole).then(|| totals.clone())
     }
 
     fn tell_totals(&self, totals: BatchTotals) {
-        if totals.slices.len() == totals.range.slices().count()
+        if totals.slices == totals.range.slices().count()
             && let Some(reader) = &self.accepted_totals
         {
             let _nobody_listens = reader.try_send(totals);
@@ -517,6 +520,7 @@ impl<R: StoredRecord> Follower<R> {
         let signed = self.replica.info().signed();
         let slices = self.replica.layout.as_ref().expect("it has been restored").range;
         let mut landed = Accepted { signed, form: R::FORM, slices, since: signed.header.batch };
+        let totals = self.held_totals(slices, self.replica.info().clone());
         let resumed = before.filter(|before| before.batch() == landed.batch());
         match resumed {
             Some(before) if (before.form, before.slices) == (landed.form, slices) => {
@@ -532,14 +536,13 @@ impl<R: StoredRecord> Follower<R> {
                         "these batches can no longer be replayed"
                     );
                 }
-                let totals = self.audited(&self.held_totals(landed.slices, self.replica.info()));
-                files.accept(vec![landed], Vec::from_iter(totals)).await;
+                files.accept(vec![landed], Vec::from_iter(self.audited(&totals))).await;
                 files.set_owner(self.feed.member()).await;
             }
         }
         self.replica.show_repaired(&repaired);
         self.show_totals();
-        self.tell_totals(self.held_totals(landed.slices, self.replica.info()));
+        self.tell_totals(totals);
         if resumed.is_none() {
             self.announce(landed, on_accepted);
         }

@@ -22,12 +22,14 @@ const NAMES: [&str; 2] = ["sums.0", "sums.1"];
 const FILE: InPlace =
     InPlace { preamble: b"RBs\x02", earlier_preamble: b"RBs\x01", room: MAX_GROUP };
 
-/// The totals at a batch of each slice that a follower holds. In the blind form they are empty.
+/// The totals at a batch over the slices that a follower holds. In the blind form they are empty.
 #[derive(Clone)]
 pub struct BatchTotals {
     pub(super) info: Arc<BatchInfo>,
     pub range: SliceRange,
-    pub(super) slices: Arc<[Arc<Totals>]>,
+    /// How many of the range's slices are in the sum.
+    pub(super) slices: usize,
+    pub(super) sum: Totals,
 }
 
 impl BatchTotals {
@@ -36,7 +38,7 @@ impl BatchTotals {
     }
 
     pub fn sums(&self) -> Vec<Owed> {
-        let sums = Owed::sum(self.slices.iter().map(|totals| &**totals), &self.info.assets);
+        let sums = Owed::sum([&self.sum], &self.info.assets);
         sums.expect("replay takes only records of listed assets")
     }
 

@@ -66,7 +66,7 @@ impl<R: StoredRecord> Restore<'_, R> {
                 return None;
             }
             let opened = store.open_cached::<R>(slice, window.clone()).and_then(|(tree, note)| {
-                Ok((tree, SliceTotals::from_note(&note).ok_or(Unusable::Damaged)?))
+                Ok((tree, SliceTotals::from_note(note).ok_or(Unusable::Damaged)?))
             });
             if let Some(cause) = opened.as_ref().err().filter(|it| !matches!(it, Unusable::Missing))
             {

@@ -2,12 +2,12 @@
 //! big-endian. A release that does not know the version starts without the file.
 //!
 //! ```text
-//! front      = "RBCA" 1 ‖ the segment's fingerprint, u64 ‖ levels, u8 ‖ the base's batch, u64 ‖ note
+//! front      = "RBCA" 2 ‖ the segment's fingerprint, u64 ‖ levels, u8 ‖ the base's batch, u64 ‖ note
 //! cell       = hash ‖ whether it is lone, u8 ‖ the index's totals up to its end, u64
 //! entry      = batch, u64 ‖ subtree's hash ‖ its count, u64 ‖ n, u32 ‖ n × mark ‖ n × record
 //!              ‖ difference, unless it is unknown
-//! difference = n, u32 ‖ n × (mark ‖ XOR of a cell's hashes) ‖ XOR of the notes' lengths, u32
-//!              ‖ for each 32 bytes in which the notes differ: their number, u32 ‖ their XOR
+//! difference = n, u32 ‖ n × (mark ‖ XOR of a cell's hashes) ‖ note, as the XOR of the two
+//! note       = for each part of 32 bytes but those of zeros: its number, u32 ‖ the part
 //! mark       = 2 × cell + flag, u32
 //! ```
 //!
@@ -17,12 +17,13 @@
 use rootbook_hash::{Digest, Hashable, Lanes};
 use rootbook_protocol::{BatchNumber, Hash, Reader, Subtree};
 
-use super::Flip;
+use super::unsaved::xor;
+use super::{Flip, Note, NoteParts};
 use crate::overlay::Link;
 use crate::prefix::Grid;
 use crate::state::Version;
 
-const MAGIC: [u8; 5] = *b"RBCA\x01";
+const MAGIC: [u8; 5] = *b"RBCA\x02";
 pub const CELL_BYTES: usize = 41;
 pub const RUN_CELLS: usize = 4096;
 const MARK_BYTES: usize = 4;
@@ -139,13 +140,13 @@ impl<'a> Entry<'a> {
 #[derive(Clone, Copy)]
 pub struct Difference<'a> {
     flips: &'a [[u8; MARK_BYTES + XOR_BYTES]],
-    note_lengths: u32,
-    note_parts: &'a [[u8; 4 + XOR_BYTES]],
+    /// For [`flip_note`].
+    pub note: &'a [u8],
 }
 
 impl<'a> Difference<'a> {
     /// `flips` are those of each step in turn.
-    pub fn write(flips: &[Flip], notes: [&[u8]; 2], out: &mut Vec<u8>) {
+    pub fn write(flips: &[Flip], [old, new]: [&dyn Note; 2], out: &mut Vec<u8>) {
         let mut flips = flips.to_vec();
         flips.sort_unstable_by_key(|flip| flip.cell);
         flips.dedup_by(|later, kept| {
@@ -161,18 +162,7 @@ impl<'a> Difference<'a> {
             out.extend_from_slice(&mark(flip.cell, flip.is_lone));
             out.extend_from_slice(&flip.hash);
         }
-
-        let [old, new] = notes;
-        out.extend(((old.len() ^ new.len()) as u32).to_be_bytes());
-        let mut both = old.to_vec();
-        both.resize(old.len().max(new.len()).next_multiple_of(XOR_BYTES), 0);
-        both.iter_mut().zip(new).for_each(|(byte, other)| *byte ^= other);
-        for (part, number) in both.as_chunks().0.iter().zip(0u32..) {
-            if *part != [0; XOR_BYTES] {
-                out.extend(number.to_be_bytes());
-                out.extend_from_slice(part);
-            }
-        }
+        out.extend(encode_note(new, Some(old)));
     }
 
     fn decode(bytes: &'a [u8], levels: u32) -> Option<Self> {
@@ -180,8 +170,7 @@ impl<'a> Difference<'a> {
         let count = reader.u32().ok()? as usize;
         let difference = Self {
             flips: reader.take(count * (MARK_BYTES + XOR_BYTES)).ok()?.as_chunks().0,
-            note_lengths: reader.u32().ok()?,
-            note_parts: reader.rest().as_chunks().0,
+            note: reader.rest(),
         };
         let cells = difference.flips().map(|flip| flip.cell).chain([1 << levels]);
         cells.is_sorted_by(|cell, next| cell < next).then_some(difference)
@@ -196,28 +185,22 @@ impl<'a> Difference<'a> {
     }
 }
 
-/// A note that takes differences in any order. On the way, its length may be no version's.
-pub struct NoteSum {
-    length: usize,
-    bytes: Vec<u8>,
+pub fn encode_note(note: &dyn Note, earlier: Option<&dyn Note>) -> Vec<u8> {
+    let mut out = Vec::new();
+    for (number, part) in note.flips(earlier) {
+        out.extend(number.to_be_bytes());
+        out.extend_from_slice(&part);
+    }
+    out
 }
 
-impl NoteSum {
-    pub fn new(bytes: Vec<u8>) -> Self {
-        Self { length: bytes.len(), bytes }
-    }
-
-    pub fn flip(&mut self, difference: Difference) {
-        self.length ^= difference.note_lengths as usize;
-        for &[a, b, c, d, ref part @ ..] in difference.note_parts {
-            let start = u32::from_be_bytes([a, b, c, d]) as usize * XOR_BYTES;
-            self.bytes.resize(self.bytes.len().max(start + XOR_BYTES), 0);
-            self.bytes[start..].iter_mut().zip(part).for_each(|(byte, other)| *byte ^= other);
+/// XORs an `encoded` note into `note`. Any order of them gives the same.
+pub fn flip_note(note: &mut NoteParts, encoded: &[u8]) {
+    for &[a, b, c, d, part @ ..] in encoded.as_chunks::<{ 4 + XOR_BYTES }>().0 {
+        let number = u32::from_be_bytes([a, b, c, d]);
+        let flipped = xor(&note.remove(&number).unwrap_or_default(), &part);
+        if flipped != [0; XOR_BYTES] {
+            note.insert(number, flipped);
         }
-    }
-
-    pub fn finish(mut self) -> Vec<u8> {
-        self.bytes.resize(self.length, 0);
-        self.bytes
     }
 }

@@ -21,4 +21,4 @@ mod unsaved;
 pub use open::Unusable;
 pub use progress::Caching;
 pub use saver::{Saved, Saver};
-pub use unsaved::{Flip, Note, Noted, Unsaved};
+pub use unsaved::{Flip, Note, NoteParts, Noted, Unsaved};

@@ -10,8 +10,9 @@ use std::ops::RangeInclusive;
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::{BatchNumber, Hash, Subtree};
 
+use super::NoteParts;
 use super::blocks::{BlockReader, BlockWriter, Place};
-use super::format::{CELL_BYTES, Cell, Entry, Front, NoteSum, RUN_CELLS};
+use super::format::{CELL_BYTES, Cell, Entry, Front, RUN_CELLS, flip_note};
 use super::progress::{Written, file_name};
 use crate::overflow::OverflowTrie;
 use crate::overlay::{Link, Overlay};
@@ -55,7 +56,7 @@ impl Store {
         &self,
         slice: usize,
         window: RangeInclusive<BatchNumber>,
-    ) -> Result<(Slice<R>, Vec<u8>), Unusable> {
+    ) -> Result<(Slice<R>, NoteParts), Unusable> {
         let file = self.disk.open(&file_name(slice)).map_err(|error| match error.kind() {
             ErrorKind::NotFound => Unusable::Missing,
             _ => Error::Io(error).into(),
@@ -65,8 +66,9 @@ impl Store {
         let mut blocks = BlockReader::new(file.clone(), Place::default()).map_err(Error::Io)?;
         let front = blocks.next().and_then(Front::decode);
         let front = front.filter(|front| (FEWEST_LEVELS..=MOST_LEVELS).contains(&front.levels));
-        let Front { segment, levels, base, note } = front.ok_or(Unusable::Damaged)?;
-        let mut note = NoteSum::new(note);
+        let Front { segment, levels, base, note: encoded } = front.ok_or(Unusable::Damaged)?;
+        let mut note = NoteParts::new();
+        flip_note(&mut note, &encoded);
         if segment != piece.fingerprint() {
             return Err(Unusable::OtherSegment);
         }
@@ -126,7 +128,7 @@ impl Store {
         let unsynced_changes = opened.tip().version.changes;
         *opened.shared.caching.file.lock() =
             Some(Written { blocks, segment, levels, base, entries, unsynced_changes });
-        Ok((opened, note.finish()))
+        Ok((opened, note))
     }
 }
 
@@ -148,7 +150,7 @@ fn read_cells(blocks: &mut BlockReader, grid: Grid) -> Option<(Tree, Index)> {
 }
 
 /// Takes the cells and the note from an entry's version to the one before, or the other way.
-fn flip(tree: &Tree, note: &mut NoteSum, entry: &Entry) -> Result<(), Unusable> {
+fn flip(tree: &Tree, note: &mut NoteParts, entry: &Entry) -> Result<(), Unusable> {
     let difference = entry.difference.ok_or(Unusable::TooNew)?;
     let levels = tree.grid.levels;
     let mut ahead = difference.flips().skip(AHEAD);
@@ -161,7 +163,7 @@ fn flip(tree: &Tree, note: &mut NoteSum, entry: &Entry) -> Result<(), Unusable> 
         let head = tree.head(flip.cell);
         tree.set_head(flip.cell, Head::new(head.newest_change(), head.is_lone() ^ flip.is_lone));
     }
-    note.flip(difference);
+    flip_note(note, difference.note);
     Ok(())
 }
 
@@ -212,9 +214,9 @@ fn hash_above_cells(lanes: Lanes, tree: &Tree) -> Hash {
 
 impl<R: Hashable> Slice<R> {
     /// Publishes the next version. After `None` the slice is of no use.
-    fn redo(&mut self, entry: &Entry, note: &mut NoteSum) -> Option<()> {
+    fn redo(&mut self, entry: &Entry, note: &mut NoteParts) -> Option<()> {
         let difference = entry.difference.filter(|_| entry.batch == self.batch() + 1)?;
-        note.flip(difference);
+        flip_note(note, difference.note);
         let shared = self.shared.clone();
         let tree = shared.state().tree.clone();
         let cells = Vec::from_iter(difference.flips().map(|flip| flip.cell));

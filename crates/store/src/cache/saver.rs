@@ -9,7 +9,7 @@ use rootbook_protocol::BatchNumber;
 
 use super::Unsaved;
 use super::blocks::{BlockReader, BlockWriter, Place};
-use super::format::{CELL_BYTES, Cell, Difference, Entry, Front, RUN_CELLS};
+use super::format::{CELL_BYTES, Cell, Difference, Entry, Front, RUN_CELLS, encode_note};
 use super::progress::{ENDING, Written, file_name};
 use crate::state::{Shared, State};
 use crate::{Damage, Error, Reader};
@@ -179,7 +179,7 @@ fn begin<'a, R: Hashable>(
         segment: state.segment.piece.fingerprint(),
         levels: state.tree.grid.levels,
         base: newest.batch,
-        note: newest.note.encode(),
+        note: encode_note(&*newest.note, None),
     };
     let disk = &shared.store.disk;
     let old = file.take();
@@ -277,8 +277,8 @@ impl Written {
             let changes =
                 changes.ok_or_else(|| Damage::in_memory(shared.prefix, "a change is damaged"))?;
             let mut entry = Entry::encode(shared.store.lanes, state.tree.grid, version, &changes);
-            if let Some((flips, [old, new])) = unsaved.difference(version.batch, self.levels) {
-                Difference::write(flips, [&old.encode(), &new.encode()], &mut entry);
+            if let Some((flips, notes)) = unsaved.difference(version.batch, self.levels) {
+                Difference::write(flips, notes, &mut entry);
             }
             self.push(version.batch, &entry)?;
             self.unsynced_changes += version.changes - done;

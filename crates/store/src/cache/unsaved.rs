@@ -1,6 +1,7 @@
 //! What the writer leaves for the saver, beside the changes that the overlay has anyway.
 
-use std::collections::VecDeque;
+use std::any::Any;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use rootbook_hash::Digest;
@@ -9,12 +10,17 @@ use rootbook_protocol::BatchNumber;
 use crate::tree::Tree;
 use crate::undo::Undo;
 
-/// What a slice's owner keeps for each version, and wants back from the cache.
-pub trait Note: Send + Sync + 'static {
-    fn encode(&self) -> Vec<u8>;
-    /// Roughly.
+/// What a slice's owner keeps for each version, and wants back from the cache: numbered parts, of
+/// which any number may be zeros.
+pub trait Note: Any + Send + Sync {
+    /// Each part that differs from the `earlier` note's, or from zeros: its number, and the XOR.
+    fn flips(&self, earlier: Option<&dyn Note>) -> Vec<(u32, Digest)>;
+    /// Roughly, and without what it shares with the note before.
     fn memory_bytes(&self) -> usize;
 }
+
+/// A note as the cache gives it back, without the parts that are zeros.
+pub type NoteParts = BTreeMap<u32, Digest>;
 
 /// What a cell had before a step, XORed with what it has after.
 #[derive(Clone, Copy)]
@@ -42,7 +48,7 @@ impl Flip {
 }
 
 #[inline]
-fn xor(one: &Digest, other: &Digest) -> Digest {
+pub fn xor(one: &Digest, other: &Digest) -> Digest {
     std::array::from_fn(|at| one[at] ^ other[at])
 }
 

@@ -1,22 +1,31 @@
 //! Starting from a cache, whatever has become of it.
 
+use std::any::Any;
 use std::sync::Arc;
 
 use rand::Rng;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord};
-use rootbook_store::{Compactor, Error, Note, Reader, Saver, Scrubber, Store, Unusable};
+use rootbook_store::{Compactor, Error, Note, NoteParts, Reader, Saver, Scrubber, Store, Unusable};
 
 use crate::rig::{ASSETS, Rig, Sample, Setup, crafted_keys, keys, rng, updates};
 
 const CACHE: &str = "slice-000.cache";
 
-/// Its length and its bytes vary with the batch.
+/// Its parts and their bytes vary with the batch.
 struct OfBatch(BatchNumber);
 
+impl OfBatch {
+    fn parts(&self) -> NoteParts {
+        let part = |at: u64| (at as u32 * 1000, [(1 + at + self.0.0 / 3) as u8; 32]);
+        (0..self.0.0 * 37 % 5).map(part).collect()
+    }
+}
+
 impl Note for OfBatch {
-    fn encode(&self) -> Vec<u8> {
-        (0..self.0.0 * 37 % 101).map(|at| (at + self.0.0 / 3) as u8).collect()
+    fn flips(&self, earlier: Option<&dyn Note>) -> Vec<(u32, [u8; 32])> {
+        let earlier = earlier.and_then(|note| (note as &dyn Any).downcast_ref::<Self>());
+        earlier.into_iter().chain([self]).flat_map(Self::parts).collect()
     }
 
     fn memory_bytes(&self) -> usize {
@@ -48,7 +57,7 @@ fn restart<R: Sample>(rig: &mut Rig<R>, versions: u64, keys: &[[u8; 32]]) {
     for number in 0..rig.slices.len() {
         let (slice, note) = rig.store.open_cached(number, window.clone()).unwrap();
         assert_eq!(slice.reader().retained(), window);
-        assert_eq!(note, OfBatch(rig.batch()).encode());
+        assert_eq!(note, OfBatch(rig.batch()).parts());
         slice.note_published(OfBatch(rig.batch()));
         rig.slices[number] = slice;
     }
@@ -133,7 +142,7 @@ fn a_cache_that_is_cut_or_has_a_bit_flipped_anywhere_gives_fewer_versions_or_non
             disk.replace(CACHE, damaged).unwrap();
             match rig.store.open_cached(0, BatchNumber(2)..=BatchNumber(6)) {
                 Ok((slice, note)) => {
-                    assert_eq!(note, OfBatch(slice.batch()).encode());
+                    assert_eq!(note, OfBatch(slice.batch()).parts());
                     rig.assert_pinned(0, &slice.reader().pin_newest(), &keys);
                     ends.insert(slice.batch().0);
                 }
