@@ -4,6 +4,7 @@ use std::io;
 use std::pin::pin;
 
 use openraft::async_runtime::WatchReceiver;
+use rootbook_io::reached;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::adapter::{Metrics, Raft, Vote};
@@ -76,6 +77,9 @@ fn publish_status(node: &Node, vote: Option<Vote>) -> bool {
         *node.last_led.lock() = Instant::now();
     } else if node.last_led.lock().elapsed() > node.settings.stall() {
         leader = None;
+    }
+    if leading && !node.status.borrow().leading {
+        reached!("lead: the node has won a term");
     }
     node.publish(|status| *status = Status { phase: Phase::Voting, term, leading, leader });
     leading

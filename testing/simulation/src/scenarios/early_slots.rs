@@ -10,9 +10,11 @@ use rootbook_recovery::RestoredAs::SameLog;
 use crate::notebook::Remedies;
 use crate::script::Told::{Rejected, Saved};
 use crate::script::{Call, Scenario, Script};
+use crate::store::Harm;
 use crate::store::StoreKind::{Bucket, Folder};
 
 const WRITTEN: &str = "anchor: a slot is written beside its seal";
+const WON: &str = "lead: the node has won a term";
 const TAKEN: &str = "recovery: an entry is taken from the anchor";
 const SEALED_ANEW: &str = "anchor: an early slot's seal waits for a later slot";
 
@@ -26,6 +28,7 @@ pub const ALL: &[Scenario] = &[
     scenario!(an_early_slot_completes_a_log_for_one_who_has_the_header, |shape| shape.store =
         Bucket),
     scenario!(an_early_slot_gives_an_heir_the_seal_of_a_saved_batch, |shape| shape.store = Bucket),
+    scenario!(an_early_slot_outlasts_a_log_of_a_term_between, |shape| shape.store = Bucket),
     scenario!(an_early_slot_lets_a_restore_use_an_unsealed_close, |shape| shape.store = Bucket),
     scenario!(an_early_slot_that_comes_late_finds_its_place_taken, |shape| shape.store = Folder),
 ];
@@ -165,6 +168,33 @@ fn an_early_slot_gives_an_heir_the_seal_of_a_saved_batch(s: &mut Script) -> Resu
     require_passed(s, TAKEN)?;
     s.outcome(2, Saved)?;
     s.scrap(&format!("{leader} {}", others[1]))
+}
+
+/// The leader logs the seal alone, a rival logs one entry alone, and the leader wins again. The rival's log
+/// then reaches the early slot's commit, and has no place for the seal. Were it to start and overwrite the
+/// leader's, only the anchor would know that the batch is saved, and a new anchor would let it be cancelled.
+fn an_early_slot_outlasts_a_log_of_a_term_between(s: &mut Script) -> Result<()> {
+    let InFlight { leader, others, call } = send_slot_and_seal(s, |_| Ok(()))?;
+    let (rival, ()) = s.run_to(WON, |s| s.isolate(&leader))?;
+    s.isolate(&rival)?;
+    s.wait(1)?;
+    s.kill(&rival)?;
+    let old = s.snapshot();
+    s.heal()?;
+    s.answer(call, Saved)?;
+    s.within(10, |s| s.ready_at("relays", 2))?;
+    s.kill(&leader)?;
+    s.roll_back_data(&format!("{others} -{rival}"), old)?;
+    let terms_won = s.times_passed(WON);
+    s.start(&others)?;
+    s.wait(8)?;
+    ensure!(s.times_passed(WON) == terms_won, "a log leads without the seal of a saved batch");
+    s.stop(&others)?;
+    s.harm_store(Harm::Shortened { by: 2 });
+    s.found_anchor()?;
+    s.start("ledgers")?;
+    s.saved_within(30, 3)?;
+    s.outcome(2, Saved)
 }
 
 fn an_early_slot_lets_a_restore_use_an_unsealed_close(s: &mut Script) -> Result<()> {
