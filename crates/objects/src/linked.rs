@@ -14,6 +14,7 @@
 //! been synced, which whoever finds it at the end may do. One that has a successor has counted.
 
 mod link;
+mod repeats;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -29,6 +30,7 @@ use tokio::time::Instant;
 
 use self::link::{HEAD_BYTES, SLOTS_PREFIX, slot_named};
 pub use self::link::{Link, slot_name};
+use self::repeats::Repeats;
 use crate::error::{StoreError, StoreErrorKind};
 use crate::objects::{Creation, Objects};
 use crate::search::Search;
@@ -42,6 +44,9 @@ const NAMES_LISTED: usize = 1000;
 /// An anchor that was founded without slot 0's version cannot name it in its slots. Once the bucket
 /// has given one, this object says so, and each origin that a leader has relied on has an object too.
 const ORIGINS_ARE_NOTED: &str = "origins/noted";
+/// Between [repeats](repeats), in usual times of the request. A sync often meets a lock, and the rest seldom.
+const SYNCS_APART: f64 = 1.0;
+const OTHERS_APART: f64 = 2.5;
 
 pub struct Reply<T> {
     pub value: T,
@@ -113,6 +118,17 @@ pub struct LinkedSlots {
     noted_origin: Mutex<Option<String>>,
     newest_made_unsynced: Mutex<Option<u64>>,
     refused_sync: Mutex<Option<StoreError>>,
+    creates: Repeats,
+    syncs: Repeats,
+    reads: Repeats,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    /// A root may be waiting for its reads.
+    Writer,
+    /// Its reads are never repeated, since each could put a writer to sleep.
+    Other,
 }
 
 /// What was found of some neighbouring slots.
@@ -172,6 +188,9 @@ impl LinkedSlots {
             noted_origin: Mutex::default(),
             newest_made_unsynced: Mutex::default(),
             refused_sync: Mutex::default(),
+            creates: Repeats::every(OTHERS_APART),
+            syncs: Repeats::every(SYNCS_APART),
+            reads: Repeats::every(OTHERS_APART),
         }
     }
 
@@ -199,13 +218,16 @@ impl LinkedSlots {
     /// Reads `slots` side by side into `view`: only their heads, but for `whole`.
     async fn fetch(
         &self,
+        reader: Reader,
         slots: Vec<u64>,
         whole: Option<u64>,
         view: &mut View,
     ) -> Result<(), StoreError> {
+        let may_sleep = reader == Reader::Writer && self.locks_names();
         let reads = slots.iter().map(|&slot| async move {
             let range = (whole != Some(slot)).then_some(0..HEAD_BYTES as u64);
-            self.service.read_slot(&slot_name(slot), range).await
+            let name = slot_name(slot);
+            self.reads.send(may_sleep, || self.service.read_slot(&name, range.clone())).await
         });
         let objects = try_join_all(reads).await?;
         for (slot, object) in slots.into_iter().zip(objects) {
@@ -232,11 +254,11 @@ impl LinkedSlots {
         whole: Option<u64>,
     ) -> Result<View, StoreError> {
         let mut view = View::default();
-        self.fetch(slots.clone().collect(), whole, &mut view).await?;
+        self.fetch(Reader::Other, slots.clone().collect(), whole, &mut view).await?;
         // The reads were not made at one moment. A gap is real only if it is still there afterwards.
         let highest = view.highest().map_or(0, |link| link.slot);
         let gaps = slots.filter(|&slot| slot < highest && view.link(slot).is_none()).collect();
-        self.fetch(gaps, whole, &mut view).await?;
+        self.fetch(Reader::Other, gaps, whole, &mut view).await?;
         Ok(view)
     }
 
@@ -249,7 +271,7 @@ impl LinkedSlots {
         };
         let Some(end) = view.highest().filter(is_in_doubt) else { return Ok(()) };
         let name = slot_name(end.slot);
-        match self.service.sync(&name).await {
+        match self.syncs.send(self.locks_names(), || self.service.sync(&name)).await {
             // A reader's keys may not do it, nor a writer's with the rights that earlier releases needed.
             // A service that only looks like MinIO may have no such call.
             Err(refusal)
@@ -265,7 +287,9 @@ impl LinkedSlots {
             synced => synced?,
         }
         // The power may have gone just before, and another writer have taken the slot since.
-        if self.view(end.slot..=end.slot, None).await?.link(end.slot) != Some(end) {
+        let mut synced = View::default();
+        self.fetch(Reader::Writer, vec![end.slot], None, &mut synced).await?;
+        if synced.link(end.slot) != Some(end) {
             return Err(StoreError::unreachable(format!("{name} was lost before it was synced")));
         }
         Ok(())
@@ -308,9 +332,12 @@ impl Slots for LinkedSlots {
         let link = Link { slot, mark: self.entropy.next_u64(), mark_before };
         let mut view = View::default();
         let neighbours = around(slot, 1, 1).filter(|&other| other != slot).collect();
+        let name = slot_name(slot);
+        let object = link.encode(&bytes);
+        let create = || self.service.create_slot(&name, object.clone());
         let (creation, fetched) = join(
-            self.service.create_slot(&slot_name(slot), link.encode(&bytes)),
-            self.fetch(neighbours, None, &mut view),
+            self.creates.send(self.locks_names(), create),
+            self.fetch(Reader::Writer, neighbours, None, &mut view),
         )
         .await;
         let creation = creation?;
@@ -318,8 +345,7 @@ impl Slots for LinkedSlots {
             return match self.prospect(slot).await? {
                 Prospect::Settled(claim) => Ok(claim),
                 Prospect::Free { .. } => Err(StoreError::unreachable(format!(
-                    "{} is said to be taken, but cannot be read",
-                    slot_name(slot)
+                    "{name} is said to be taken, but cannot be read"
                 ))),
             };
         }

@@ -51,7 +51,7 @@ pub struct Faults {
     pub ignores_conditions: bool,
     /// A slot's writer must ask for it to be synced, as on MinIO.
     pub wants_syncs: bool,
-    /// A create that meets a read of its name tries again after this long, as on a MinIO of several servers.
+    /// A create or sync that meets a read of its name tries again after this long, as on a MinIO of several servers.
     pub retries_locks_after: Option<Duration>,
     /// A create is sent only after this long.
     pub create_delay: Duration,
@@ -269,6 +269,13 @@ impl MemoryStore {
         lock
     }
 
+    async fn lock_for_writing(&self, name: &str) {
+        let retry = self.own_faults.lock().and(&self.state.lock().faults).retries_locks_after;
+        while let Some(retry) = retry.filter(|_| self.is_being_read(name)) {
+            sleep(retry).await;
+        }
+    }
+
     fn is_being_read(&self, name: &str) -> bool {
         self.state.lock().readers.get(name).is_some_and(|lock| lock.strong_count() > 0)
     }
@@ -399,9 +406,7 @@ impl Service for MemoryStore {
         let (faults, one_way) = self.send().await?;
         refuse(faults.refuses_creates)?;
         pause(faults.create_delay).await;
-        while let Some(retry) = faults.retries_locks_after.filter(|_| self.is_being_read(name)) {
-            sleep(retry).await;
-        }
+        self.lock_for_writing(name).await;
         let write = if faults.ignores_conditions { Write::Overwrite } else { Write::Create };
         let is_synced = !faults.wants_syncs;
         let value = self.write(write(name.into(), bytes), faults, one_way).await?;
@@ -412,7 +417,8 @@ impl Service for MemoryStore {
         self.own_faults.lock().and(&self.state.lock().faults).retries_locks_after.is_some()
     }
 
-    async fn sync(&self, _name: &str) -> Result<(), StoreError> {
+    async fn sync(&self, name: &str) -> Result<(), StoreError> {
+        self.lock_for_writing(name).await;
         self.look(|_, _| ()).await
     }
 

@@ -172,3 +172,31 @@ async fn a_slow_reader_beside_a_quick_writer_sees_no_damage() {
         assert!(last.unwrap().is_some());
     }
 }
+
+/// The read comes at every moment, and so meets the create and the sync in turn.
+#[tokio::test(start_paused = true)]
+async fn a_claim_passes_its_own_request_that_sleeps_on_a_lock() {
+    let lock_retry = SECOND / 4;
+    let (store, anchor) = filled(0, 1).await;
+    store.set_store_faults(Faults {
+        delay: Duration::from_millis(10),
+        wants_syncs: true,
+        retries_locks_after: Some(lock_retry),
+        ..Faults::default()
+    });
+    assert_eq!(anchor.claim(1, text(1)).await, Ok(Claim::Won));
+    for slot in 2..50 {
+        let read = async {
+            sleep(Duration::from_millis(slot)).await;
+            store.read(&slot_name(slot)).await
+        };
+        let claim = async {
+            sleep(Duration::from_millis(10)).await;
+            let began = Instant::now();
+            assert_eq!(anchor.claim(slot, text(slot)).await, Ok(Claim::Won));
+            began.elapsed()
+        };
+        let (_, took) = tokio::join!(read, claim);
+        assert!(took < lock_retry / 3, "slot {slot} took {took:?}");
+    }
+}
