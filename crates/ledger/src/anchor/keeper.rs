@@ -20,6 +20,8 @@ use crate::rules::slot::Slot;
 
 /// How long the others leave a write to the leader. Any node may do it, but a race costs a request.
 const LEADERS_HEAD_START: Duration = Duration::from_millis(500);
+/// A store holds up one write now and then, whoever sends it. A change of leader would only add to that.
+const OVERTAKEN_IN_A_ROW: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// This only finds trouble sooner. Nothing is released on the strength of it.
@@ -77,6 +79,7 @@ async fn measure(node: &Node) -> Infallible {
 /// Gets each slot that the node comes to need, unless a peer tells of it first.
 async fn advance(node: &Node) -> Infallible {
     let mut standing = node.anchor.standing.subscribe();
+    let mut overtaken = 0;
     loop {
         let wanted = wanted_slot(&standing.borrow_and_update());
         let mut began = None;
@@ -89,6 +92,11 @@ async fn advance(node: &Node) -> Infallible {
         let was_overtaken = began.is_some_and(|began| began.elapsed() >= LEADERS_HEAD_START)
             && !wanted.is_some_and(|slot| node.anchor.has_made_unsynced(slot));
         if was_overtaken && node.leadership.current().is_some() {
+            overtaken += 1;
+        } else if wanted.is_some() {
+            overtaken = 0;
+        }
+        if overtaken >= OVERTAKEN_IN_A_ROW && was_overtaken {
             reached!("anchor: a peer has written what the leader could not");
             node.leadership.offer();
         }

@@ -142,6 +142,18 @@ async fn the_lead_stays_where_it_is_while_the_anchor_is_away_for_all() {
     assert_eq!(cluster.status(0).await.unwrap().term, term);
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_lead_stays_where_it_is_while_the_anchor_holds_up_a_write_now_and_then() {
+    let mut cluster = with_bucket(3).await;
+    let term = cluster.status(0).await.unwrap().term;
+    let leader = cluster.leader().await;
+    for create_delay in [SECOND, Duration::ZERO].repeat(3) {
+        cluster.machines[leader].store.set_faults(Faults { create_delay, ..Faults::default() });
+        cluster.pipeline(1).await;
+    }
+    assert_eq!(cluster.status(0).await.unwrap().term, term);
+}
+
 /// A follower's read then shows the slot before the leader has finished with it.
 #[tokio::test(start_paused = true)]
 async fn the_lead_stays_where_it_is_while_a_slow_anchor_syncs_the_leaders_slots() {
