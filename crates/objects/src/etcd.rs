@@ -12,6 +12,7 @@ mod client;
 mod member;
 mod messages;
 mod objects;
+mod preference;
 mod rebuilding;
 mod record;
 mod slots;

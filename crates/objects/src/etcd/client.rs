@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -15,6 +14,7 @@ use super::member::{Member, framed};
 use super::messages::{
     Compacted, Compaction, MemberList, MemberStatus, Operation, Outcome, Reply, Transaction,
 };
+use super::preference::Preference;
 use crate::bucket::Variables;
 use crate::error::{StoreError, StoreErrorKind};
 use crate::location::EtcdUrl;
@@ -34,7 +34,7 @@ pub struct Etcd(Arc<Shared>);
 struct Shared {
     url: EtcdUrl,
     members: Vec<Member>,
-    quickest: AtomicUsize,
+    preference: Preference,
     /// Only its members are heard, since the anchor's identity is not checked at each write.
     cluster: OnceLock<u64>,
 }
@@ -52,7 +52,7 @@ impl Etcd {
         Ok(Self(Arc::new(Shared {
             members: Member::all(&url.members, variables)?,
             url: url.clone(),
-            quickest: AtomicUsize::new(0),
+            preference: Preference::default(),
             cluster: OnceLock::new(),
         })))
     }
@@ -67,7 +67,7 @@ impl Etcd {
         self.run(&transaction, self.0.members.len()).await
     }
 
-    /// It may run more than once.
+    /// Through the preferred member, unless that is slow. It may run more than once.
     pub(super) async fn transact(&self, transaction: &Transaction) -> Result<Outcome, StoreError> {
         self.run(transaction, 1).await
     }
@@ -166,12 +166,12 @@ impl Etcd {
         request: &impl Message,
         at_once: usize,
     ) -> Result<T, StoreError> {
-        let Shared { url, members, quickest, .. } = &*self.0;
+        let Shared { url, members, preference, .. } = &*self.0;
         let request = &framed(request);
-        let mut turns =
-            among.clone().cycle().skip(quickest.load(Ordering::Relaxed)).map(|member| async move {
-                (member, members[member].call::<T>(method, request).await)
-            });
+        let preferred = preference.member();
+        let mut turns = among.clone().cycle().skip(preferred).map(|member| async move {
+            (member, members[member].call::<T>(method, request).await)
+        });
         let mut asked: FuturesUnordered<_> = turns.by_ref().take(at_once).collect();
         let start = Instant::now();
         let mut repeat_at = start + REPEAT_AFTER;
@@ -183,7 +183,11 @@ impl Etcd {
                 Some((member, answer)) = asked.next() => {
                     let error = match answer {
                         Ok(answer) if cluster.is_none_or(|it| it == answer.origin().cluster) => {
-                            quickest.store(member, Ordering::Relaxed);
+                            if at_once > 1 {
+                                preference.note_winner(member);
+                            } else if member != preferred && cluster.is_some() {
+                                preference.note_stand_in(member);
+                            }
                             return Ok(answer);
                         }
                         Ok(_) => StoreError::misconfigured(format!(

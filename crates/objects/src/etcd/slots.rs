@@ -132,6 +132,11 @@ impl Slots for EtcdSlots {
         self.slot_in(&self.etcd.get(self.look_at(slot)).await?, slot).await
     }
 
+    /// These come over a hundred times a second, and each member that is asked costs etcd's leader a round.
+    async fn glance_at(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {
+        self.slot_in(&self.etcd.apply(self.look_at(slot)).await?, slot).await
+    }
+
     async fn last(&self, _at_least: u64) -> Result<Option<u64>, StoreError> {
         last_in(&self.etcd.get(vec![Operation::get(self.etcd.key(LAST))]).await?)
     }

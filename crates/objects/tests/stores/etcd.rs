@@ -10,6 +10,7 @@ use rootbook_objects::{
     Access, Claim, EtcdCluster, EtcdSlots, Location, Patient, Purpose, Removal, Slots,
     check_conditions,
 };
+use tokio::time::timeout;
 
 use crate::contract::{self, noise, text};
 
@@ -281,14 +282,14 @@ async fn over_tls_each_side_checks_the_other() {
     assert!(open(&variables).unwrap().last(0).await.is_err());
 }
 
-fn logins_at(address: &str) -> u64 {
+fn calls_at(address: &str, method: &str) -> u64 {
     use std::io::{Read, Write};
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut metrics = String::new();
     stream.read_to_string(&mut metrics).unwrap();
-    let name = r#"grpc_server_started_total{grpc_method="Authenticate""#;
-    let line = metrics.lines().find(|line| line.starts_with(name)).unwrap();
+    let name = format!(r#"grpc_server_started_total{{grpc_method="{method}""#);
+    let line = metrics.lines().find(|line| line.starts_with(&name)).unwrap();
     line.rsplit(' ').next().unwrap().parse().unwrap()
 }
 
@@ -302,7 +303,34 @@ async fn many_first_calls_share_one_login_at_each_member() {
     for last in futures::future::join_all((0..16).map(|_| anchor.last(0))).await {
         assert_eq!(last, Ok(None));
     }
-    etcd.addresses().iter().for_each(|member| assert!(logins_at(member) <= 1));
+    etcd.addresses().iter().for_each(|member| assert!(calls_at(member, "Authenticate") <= 1));
+}
+
+/// Each once went to every member, which made 400 calls a second under users' proofs.
+#[tokio::test]
+async fn a_glance_asks_one_member_and_another_once_that_is_gone() {
+    let mut etcd = EtcdCluster::start();
+    let location = etcd.location("books");
+    fill(&*patient(&location), 0..2).await;
+    let anchor = anchor(&location);
+    let calls =
+        |etcd: &EtcdCluster| Vec::from_iter(etcd.addresses().iter().map(|it| calls_at(it, "Txn")));
+    let answered_glances = async |count| {
+        let mut answered = 0;
+        while answered < count {
+            // An election can come at any time.
+            let Ok(found) = anchor.glance_at(1).await else { continue };
+            assert_eq!(found, Some(text(1)));
+            answered += 1;
+        }
+    };
+    let before: u64 = calls(&etcd).iter().sum();
+    answered_glances(100).await;
+    let after = calls(&etcd);
+    assert!(after.iter().sum::<u64>() - before < 200, "{before}, and then {after:?}");
+
+    etcd.kill_member((0..3).max_by_key(|member| after[*member]).unwrap());
+    timeout(Duration::from_secs(60), answered_glances(1)).await.unwrap();
 }
 
 #[tokio::test]
