@@ -26,7 +26,10 @@ The transaction also makes the links of a bucket's slots needless: a claim is on
 
 ## Which member
 
-A read goes to all members, and the first to answer takes the next write. Every node reads each two seconds anyway.
+A read goes to all members, and the one that has answered first most often, in the last seven, takes the writes. Every node reads each two seconds anyway. A member that stands in for a silent one takes over at once.
+
+At first the last race alone decided, and the reads for freshness raced too. At full size etcd then had 402 calls a second, against a target of 200, and a write took 6.8 ms where the best took 3.5.
+Those reads now go to that one member, which makes a third of the calls. Whether writes are quicker for it has not been measured. The members' byte counts suggest that most went through etcd's leader already, and two round trips with a sync are 5.7 ms there.
 
 A member that has just lost its leader drops a write silently, and would answer only at etcd's own time-out. So a request also goes to the next member after 150 ms. Each write has a random mark,
 by which its writer knows that the slot is its own when the repeat answers first.

@@ -37,7 +37,7 @@ no longer notices an anchor that has lost exactly the next slot and kept the one
 ## MinIO's tags
 
 A write on MinIO is a create, [a tag](write-once-slots.md) and a read. With one client and nothing else running, a MinIO of four held 97 of 320 tags for 100 to 490 ms, against 9 ms for the rest.
-The first guess was that the create's lock lingers, but pauses of 1, 3 and 8 ms before the tag changed nothing. A tag is now sent again after twice the last one's time, up to three times.
+The first guess was that the create's lock lingers, but pauses of 1, 3 and 8 ms before the tag changed nothing. A tag is now sent again after twice the last one's time, up to three times. [The cause](minios-locks.md) was found later.
 
 ## Measured
 

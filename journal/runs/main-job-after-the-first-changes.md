@@ -101,3 +101,22 @@ The stalls came in the runs that waited for the host, and New 2, which hardly wa
 So these runs neither show that the new code causes the stalls nor clear it. To settle that, repeat the second load more times with `--follower-scratch` on another disk, and with `--table` on the new build.
 
 The gain in a root's median is small: at the usual rate the ranges overlap. At 10 million entries everything fits in memory, so these figures do not stand for 300 million.
+
+## The stalls are the disk's
+
+The second load was run again for 20 s, at `76499c28` and `ed6c38ba` in turn, on a like machine. Beside it, a script overwrote 4 KiB on the same disk and synced it every 20 ms, and another only slept.
+
+| Run | Root, p50 / worst | Late, of 40 | The slowest root: agreed, sealed, anchored | Bare syncs over 150 ms | Seconds stolen |
+|---|---|--:|---|---|--:|
+| Old 1 | 38 / 245 | 0 | 10, 81, 152 | None | 0.7 |
+| New 1 | 25 / 372 | 0 | 8, 74, 210 | 3, of up to 292 | 1.4 |
+| Old 2 | 32 / 339 | 0 | 11, 26, 155 | 3, of up to 177 | 6.0 |
+| New 2 | 20 / 69 | 0 | 13, 38, 59 | None | 7.1 |
+| Old 3 | 20 / 167 | 0 | 8, 126, 129 | 1, of 158 | 1.4 |
+| New 3 | 123 / 718 | 5 | 41, 238, 416 | 10, of up to 340 | 212 |
+
+- **Every slowest root lost its time in syncs,** and a bare sync stalled as long under either build. No sleep ever did. A root waits for the log's sync, the folder's two and `seen`'s, so it can meet several stalls.
+- **Both builds wrote about 400 MB a second** to that one disk, from eight nodes, and up to 700 in bursts. The new one wrote no more in all.
+- The only late roots came in the run whose host took a fifth of the cores, as before.
+
+So nothing here points to the new code. One stall makes several roots late, so 15 against 5 was a few stalls against fewer. Three runs each cannot rule out a small difference. The remedy is a disk of its own for each ledger node.

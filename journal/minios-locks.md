@@ -1,0 +1,60 @@
+# Why a tag sleeps on a MinIO of four
+
+## The problem
+
+A slot on MinIO is a create, [a tag](bugs/minios-power-cut-stops-roots-for-good.md) and a read. At full size, on four servers and under proofs, a root took 114 / 969 ms.
+In the same seconds a bare create took 27 to 31 ms at p50 and 60 at p90, and a bare tag 50 to 54 and **280.** [An earlier try](one-look-for-a-round.md#minios-tags) had guessed that the create's lock lingers, and pauses before the tag changed nothing.
+
+## The cause
+
+MinIO lets go of a lock in the background, after the call that held it has returned (`Unlock` in its `internal/dsync/drwmutex.go`). A call that finds a lock taken sleeps for a random time before it tries again.
+A tag seems to take the name's lock twice, first to read the object and then to write it, and so to race its own unlock. That last step is inferred from this table, since no pause can help against it.
+
+Four servers of 2025-01-20 on four shared cores, with one client, 80 times each in turn. Times are ms.
+
+| After a create | p50 | p90 | Over 80 ms |
+|---|--:|--:|--:|
+| A tag | 11.9 | 308 | 22 |
+| A tag, 20 ms later | 18.2 | 272 | 30 |
+| A read | 3.1 | 7.3 | 0 |
+| The same bytes again, with `If-Match` and a tag | 11.8 | 18.4 | 1 |
+| A copy onto itself, with a tag | 10.0 | 16.4 | 0 |
+
+## The options
+
+Both calls that lock once looked like the answer, and would have saved the last read too. Neither is safe.
+
+| Option | Verdict |
+|---|---|
+| A copy onto itself | `strace` shows it truncate and rewrite `xl.meta` **in place,** where a tag writes a new file and renames it. A late copy and a power cut could empty a slot that was confirmed. |
+| The same bytes again | It gives the object a new time on each drive in turn, so a power cut may leave no time on enough drives. Nor does its answer tell a replaced object from one that a power cut had taken, and that is then as unsynced as before. Reasoned, and not tried. |
+| Beginning an upload in parts, which goes to the same drives and takes no lock | Not tried. It needs another right for the abort, and each release of MinIO may or may not sync that file. |
+| Dropping the last read if little time has passed | A promise would rest on a stopwatch. |
+| **Sending the request again** | A sleeping request holds no lock, so a second passes it. Chosen. |
+
+## Repeats
+
+Tags were repeated already, after twice the last one's time and at most three times. One slow tag therefore made the next wait 100 ms, and a repeat could put the last read to sleep, which nothing repeated.
+Now a tag is repeated after each median of the last 15, up to five times. A claim's create and reads are too, after 2.5 medians. Other readers repeat nothing, since each read can put a writer to sleep.
+
+These are a tag and its read, from a script that does as the product does, 200 times each in a random order. The machine's load was about 150.
+
+| Repeats | Mean | p50 | p90 | p99 | Tags sent for one |
+|---|--:|--:|--:|--:|--:|
+| None | 95.9 | 15.8 | 323 | 367 | 1 |
+| As before | 28.9 | 15.3 | 57 | 216 | 1.6 |
+| After 1.25 medians | 21.7 | 16.0 | 40 | 100 | 2.0 |
+| **After 1** | **19.0** | **17.4** | **34** | **83** | **2.2** |
+| After 0.8 | 18.1 | 15.1 | 31 | 80 | 2.6 |
+| After 0.6 | 17.9 | 15.1 | 29 | 124 | 2.7 |
+
+## The lead
+
+On [separate machines](runs/minio-of-four-on-machines.md), the leader handed over five times with no fault. It does so when a peer gets a slot first, after 500 ms. One sleep on a lock was enough for that, and a new leader is no better off.
+That fits the refused writes of that run, which would be the peers' tries. Its logs are gone, so this is by reading, and by a test in which one slow write moved the lead. It now takes two such slots in a row.
+
+## What was left
+
+- **Reads of a slot that is being written slowly still come every 150 ms.** Backing off further would pass a proof server's 500 ms, so that a hung write made proofs stale. A write that meets one now loses a repeat's gap, and not a sleep.
+- Three calls in turn remain, so a MinIO's root is about twice its bare create at best. etcd takes one.
+- None of this was run on separate machines, where a tag may meet itself more often.
