@@ -105,7 +105,10 @@ for committed seals. The simulator has all of those, and its scenarios in `early
 "Write a batch's slot while its seal commits" and the one that mends it, and run `bench/cluster/anchor.sh` and `bench/cluster/three_sites.sh calm` on each in turn. Look at failover too: a new leader that missed the last commit now writes one more slot.
 
 The code as it is has passed every scenario with two seeds, and 120 new seeds. Before the review's fix, 659 of 660 seeds passed. In the other, 9310002, the operator's command was interrupted after 30 s, as in [the known ones](runs/seeds.md).
-Thousands more are due, and a scenario for the review's history, which only the model and a unit test have. Random seeds rarely leave a seal with the leader alone: 5 of 300 did.
+Thousands more are due. Random seeds rarely leave a seal with the leader alone: 5 of 300 did.
+
+The review's history is now the scenario `an_early_slot_outlasts_a_log_of_a_term_between`. With the fix planted out, all 8 seeds failed: in 6 a log led without a saved batch's seal, and in 2 a node halted on that batch's header.
+It stops there, short of the second header, which also takes the anchor's loss in the moment before that leader seals again.
 
 ## The next step
 
@@ -144,4 +147,6 @@ if a leader cancels at once or cancels what it has promised, or if a deposed lea
 
 ## The testers' scripts on forks
 
-Eleven of them had no verdict, since their set-ups stopped at newer refusals. [A patch](runs/fork-scripts.patch) changes only those set-ups. With it they and their controls are right at `76499c28`, and they are right at `305cc392`. Nobody else has checked that patch.
+Eleven of them had no verdict, since their set-ups stopped at newer refusals. [A patch](runs/fork-scripts.patch) changes only those set-ups. With it they and their controls are right at `76499c28`, and they are right at `305cc392`. A second model has read it, and found that it changes no verdict's condition. Two set-ups had since stopped again, at the administrator's own folder, and the patch now allows for that.
+All eleven and their controls are right at `ed6c38ba`, with the changes to [MinIO's repeats](minios-locks.md). None was seen to fail, since no faulty build was tried.
+The simulator's `forks.rs` no longer blames a ledger disk that came after the rollback check, as a check from outside had asked.
