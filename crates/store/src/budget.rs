@@ -16,7 +16,9 @@ use crate::{Settings, shared_queue};
 
 /// A proof that must hash more entries than this is slow.
 pub const SLOW_ENTRIES: u64 = 2048;
-const MAX_CHANGES_IN_A_CYCLE: u64 = 1 << 27;
+/// A start replays half a cycle, so past this a cycle is only as long as it takes to write each
+/// change three times: once in its delta, and twice in segments.
+const LONG_CYCLE_CHANGES: u64 = 1 << 27;
 /// The tree gives way to a cycle of so many batches. A longer one gets only the memory that is left.
 const RESERVED_BATCHES: u64 = 600;
 /// Larger buckets cost much time, so only the size of the tree itself is a reason for them.
@@ -96,7 +98,7 @@ impl Budget {
         let window_bytes = (versions + 1) * load.largest_batch.min(load.entries) * change_bytes;
 
         // A cycle of this many changes keeps the bytes that compaction writes below those changed.
-        let thrifty = (load.entries / 2 * 3).min(MAX_CHANGES_IN_A_CYCLE);
+        let thrifty = (load.entries / 2 * 3).min(LONG_CYCLE_CHANGES).max(load.entries / 2);
         let thrifty = thrifty.max(settings.fold_cycle_changes).max(1);
         let bytes_a_change = waiting(change_bytes, load.slices);
         let [wanted_bytes, most_bytes] = [load.usual_batch, load.largest_batch].map(|batch| {
@@ -244,6 +246,13 @@ mod tests {
         assert!(large.levels >= 19 && large.changes_in_a_cycle >= 600 * 100_000, "{large:?}");
         assert!(64 * usual.undo_bytes >= OPEN.undo_bytes(100_000, 20), "{usual:?}");
         assert_eq!(budget(128 << 10, 100, Load { largest_batch: 500_000, ..OPEN }).levels, 22);
+    }
+
+    /// The cycle once had a fixed limit, and a change then wrote 1,300 bytes at this size.
+    #[test]
+    fn a_cycle_grows_with_the_ledger() {
+        let load = Load { entries: 2_500_000_000, largest_batch: 500_000, ..OPEN };
+        assert_eq!(budget(256 << 10, 100, load).changes_in_a_cycle, load.entries / 2);
     }
 
     #[test]

@@ -29,6 +29,10 @@ pub struct Settings {
     pub fold_cycle_changes: u64,
     /// A slice gets a cache once a start would otherwise hash this many of its records and changes.
     pub cache_from_records: u64,
+    /// Caches are given up while batches average more changes than this, over all slices. They would
+    /// then double the writes, and be too large to read in a few seconds. Raise it where the disk
+    /// has that to spare and a restart in such a flood must be quicker: see `journal/written-bytes.md`.
+    pub cache_up_to_batch: u64,
 }
 
 impl Settings {
@@ -53,6 +57,7 @@ impl Default for Settings {
             fold_cycle_batches: 1200,
             fold_cycle_changes: 5_000_000,
             cache_from_records: 16_384,
+            cache_up_to_batch: 200_000,
         }
     }
 }

@@ -203,8 +203,11 @@ impl<R: Hashable> Shared<R> {
     pub fn is_worth_caching(&self) -> bool {
         let state = self.state();
         let Retained { version, overflow, .. } = state.newest();
-        let records = state.segment.piece.count() + version.changes - state.segment.changes;
-        records >= self.store.settings.cache_from_records && overflow.is_empty()
+        let changes = version.changes - state.segment.changes;
+        let batches = version.batch.saturating_since(state.segment.piece.batch());
+        let is_flooded = self.caching.is_flooded(&self.store, changes, batches);
+        let records = state.segment.piece.count() + changes;
+        records >= self.store.settings.cache_from_records && overflow.is_empty() && !is_flooded
     }
 
     pub fn require_inside(&self, path: &Path) -> Result<(), Error> {

@@ -1,6 +1,8 @@
 //! How far a slice's cache has been written.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use rootbook_protocol::BatchNumber;
@@ -10,6 +12,8 @@ use super::blocks::{BlockWriter, Place};
 use crate::Store;
 
 pub const ENDING: &str = ".cache";
+/// A few large batches are no flood.
+const LEAST_AVERAGED_BATCHES: u64 = 100;
 
 /// A cache, as far as it is known to be whole.
 pub struct Written {
@@ -29,6 +33,20 @@ pub struct Caching {
     pub unsaved: Mutex<Unsaved>,
     /// Held by the saver, for as long as it writes.
     pub file: Mutex<Option<Written>>,
+    was_flooded: AtomicBool,
+}
+
+impl Caching {
+    /// Whether a slice with these uncompacted `changes`, of so many `batches`, is past
+    /// [`cache_up_to_batch`](crate::Settings::cache_up_to_batch).
+    pub fn is_flooded(&self, store: &Store, changes: u64, batches: u64) -> bool {
+        let average = changes * store.slicing.count() as u64 / batches.max(LEAST_AVERAGED_BATCHES);
+        let most = store.settings.cache_up_to_batch;
+        // Each beginning writes every cell, so a load that hovers at the limit must not bring many.
+        let most = if self.was_flooded.load(Relaxed) { most / 4 * 3 } else { most };
+        self.was_flooded.store(average > most, Relaxed);
+        average > most
+    }
 }
 
 pub fn file_name(slice: usize) -> String {

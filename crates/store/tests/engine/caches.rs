@@ -261,6 +261,31 @@ fn a_cache_gives_way_on_a_disk_that_is_nearly_full_and_comes_back() {
 }
 
 #[test]
+fn a_cache_is_given_up_in_a_long_flood_and_comes_back_after_it() {
+    let disk = MemoryDisk::new();
+    let keys = keys(&mut rng(10), 200);
+    let mut setup = caching(0, 8, 2);
+    setup.settings.cache_up_to_batch = 8;
+    let mut rig = start::<OpenRecord>(&disk, &setup, &keys);
+    let mut saver = Saver::default();
+    let mut has_cache_after = |rig: &mut Rig<_>, batches: usize, changes: usize| {
+        for _ in 0..batches {
+            let value = rig.batch().0 + 2;
+            let turn = keys.iter().cycle().skip(changes * value as usize).take(changes);
+            rig.stage(turn.map(|&key| Sample::new(key, value)));
+            publish(rig);
+            saver.step(&rig.readers()).unwrap();
+        }
+        disk.read(CACHE).unwrap().is_some()
+    };
+    assert!(has_cache_after(&mut rig, 3, 200), "a few large batches");
+    assert!(!has_cache_after(&mut rig, 2, 200));
+    assert!(!has_cache_after(&mut rig, 135, 0), "just under the limit");
+    assert!(has_cache_after(&mut rig, 100, 0));
+    restart(&mut rig, 2, &keys[..20]);
+}
+
+#[test]
 fn after_a_power_cut_a_slice_is_read_from_the_disk_until_it_is_warmed() {
     let disk = MemoryDisk::new();
     let (mut rig, keys) = saved(&disk, 8);
