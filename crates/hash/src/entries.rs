@@ -27,6 +27,9 @@ pub trait Hashable: Record {
         hashes: &mut [Digest],
     ) -> Result<(), UnknownAsset>;
 
+    /// Its tag or its path, with which its encoding begins. Two records of one entry have the same.
+    fn name(&self) -> &Digest;
+
     /// The record that deletes this one's entry.
     fn deleted(self) -> Self;
 
@@ -81,6 +84,11 @@ impl Hashable for OpenRecord {
         unknown.map_or(Ok(()), Err)
     }
 
+    #[inline]
+    fn name(&self) -> &Digest {
+        &self.tag.0
+    }
+
     fn deleted(self) -> Self {
         Self { amount: Default::default(), ..self }
     }
@@ -111,6 +119,11 @@ impl Hashable for BlindRecord {
         assert_eq!(records.len(), hashes.len());
         hashes.iter_mut().zip(records).for_each(|(hash, record)| *hash = record.value_hash.0);
         Ok(())
+    }
+
+    #[inline]
+    fn name(&self) -> &Digest {
+        &self.path.0
     }
 
     fn deleted(self) -> Self {

@@ -10,6 +10,7 @@ use rootbook_protocol::Path;
 
 use crate::Damage;
 use crate::overflow::OverflowTrie;
+use crate::overlay::Overlay;
 use crate::prefetch::Prefetcher;
 use crate::prefix::compare;
 use crate::segment::Span;
@@ -70,33 +71,14 @@ pub struct Found {
     /// If so, its entries are among the version's overflow cells, and none is fetched.
     pub is_overflowed: bool,
     pub chain_length: usize,
-    /// Its share of all the buckets' entries, taken in order.
+    /// Where it is among the entries that were fetched.
     pub entries: Range<usize>,
 }
 
 pub struct Fetched<R> {
     pub buckets: Vec<Found>,
-    /// All that was read, superseded records and deletes included.
-    read: Entries<R>,
-    /// Which of those are the buckets' entries.
-    live: Vec<u32>,
-}
-
-impl<R: Copy> Fetched<R> {
-    pub fn len(&self) -> usize {
-        self.live.len()
-    }
-
-    #[inline]
-    pub fn entry(&self, index: usize) -> (&Path, &R) {
-        let index = self.live[index] as usize;
-        (&self.read.paths[index], &self.read.records[index])
-    }
-
-    #[inline]
-    pub fn copy_to(&self, entries: Range<usize>, out: &mut Entries<R>) {
-        entries.map(|index| self.entry(index)).for_each(|(path, record)| out.push(path, record));
-    }
+    /// Those between two buckets mean nothing.
+    pub entries: Entries<R>,
 }
 
 /// One bucket, while it is being read.
@@ -134,17 +116,19 @@ pub fn fetch<R: Hashable>(
     // All the chains are followed together, one link of each a round.
     let goes_on = |number: u64| number > segment.changes;
     let mut unfinished = Vec::from_iter((0..cells.len()).filter(|&at| goes_on(chains[at].next)));
-    let from_segment: usize = spans.iter().map(|span| span.records.len().min(1024)).sum();
-    let mut records = Vec::with_capacity(from_segment + 2 * unfinished.len());
-    let (mut newer, mut ahead) = (Vec::with_capacity(2 * unfinished.len()), Prefetcher::default());
+    let mut changed = Vec::with_capacity(2 * unfinished.len());
+    let mut newer = Vec::with_capacity(2 * unfinished.len());
+    let mut ahead = Prefetcher::default();
+    let mut copied = Vec::new();
     while !unfinished.is_empty() {
-        for &at in &unfinished {
+        state.overlay.copy_all(unfinished.iter().map(|&at| chains[at].next), &mut copied);
+        for (&at, change) in unfinished.iter().zip(&copied) {
             let chain = &mut chains[at];
             let damage = || Damage::in_memory(grid.cell_prefix(cells[at]), "a change is damaged");
-            let (record, link) = state.overlay.read(chain.next).ok_or_else(damage)?;
+            let (record, link) = Overlay::<R>::read(change).ok_or_else(damage)?;
             if std::mem::replace(&mut chain.next, link.previous) <= changes {
-                newer.push(std::mem::replace(&mut chain.oldest, records.len() as u32));
-                records.push(record);
+                newer.push(std::mem::replace(&mut chain.oldest, changed.len() as u32));
+                changed.push(record);
                 buckets[at].chain_length += 1;
                 if link.is_base {
                     (chain.next, spans[at]) = (0, Span::default());
@@ -156,37 +140,49 @@ pub fn fetch<R: Hashable>(
         ahead.flush();
     }
 
-    let mut from_segment = records.len() as u32;
-    segment.read(&spans, &mut records)?;
-    let read = Entries { paths: R::paths(lanes, &records), records };
-
-    let mut live = Vec::with_capacity(read.len());
-    for (at, found) in buckets.iter_mut().enumerate() {
-        let (first, count) = (live.len(), spans[at].records.len() as u32);
-        live.extend(from_segment..from_segment + count);
-        from_segment += count;
+    // Most changes replace a record, which takes no path. So only the last of each entry is hashed.
+    let from_segment: usize = spans.iter().map(|span| span.records.len().min(1024)).sum();
+    let mut records = Vec::with_capacity(from_segment + changed.len());
+    let mut untidy = Vec::new();
+    let mut first = 0;
+    segment.read(&spans, &mut records, |at, records| {
         let mut change = chains[at].oldest;
+        let mut is_tidy = true;
         while change != NONE {
-            if grid.cell_of(&read.paths[change as usize]) != cells[at] {
-                return Err(Damage::in_memory(grid.cell_prefix(cells[at]), "a chain goes astray"));
-            }
-            overlay_change(&read, &mut live, first, change);
+            is_tidy &= overlay_change(records, first, &changed[change as usize]);
             change = newer[change as usize];
         }
-        found.entries = first..live.len();
+        buckets[at].entries = std::mem::replace(&mut first, records.len())..records.len();
+        untidy.extend((!is_tidy).then_some(at));
+    })?;
+
+    let mut entries = Entries { paths: R::paths(lanes, &records), records };
+    let mut sorted = Vec::new();
+    for at in untidy {
+        let bucket = &mut buckets[at].entries;
+        if entries.paths[bucket.clone()].iter().any(|path| grid.cell_of(path) != cells[at]) {
+            return Err(Damage::in_memory(grid.cell_prefix(cells[at]), "a chain goes astray"));
+        }
+        let all = bucket.clone().map(|index| (entries.paths[index], entries.records[index]));
+        sorted.extend(all.filter(|(_, record)| !record.is_delete()));
+        sorted.sort_unstable_by(|left, right| compare(&left.0, &right.0));
+        bucket.end = bucket.start + sorted.len();
+        for (index, (path, record)) in bucket.clone().zip(sorted.drain(..)) {
+            entries.paths[index] = path;
+            entries.records[index] = record;
+        }
     }
-    Ok(Fetched { buckets, read, live })
+    Ok(Fetched { buckets, entries })
 }
 
-/// Puts a change into the sorted bucket that is `live[first..]`.
+/// Puts a change into the bucket that is `records[first..]`, in place of its entry's record or else
+/// last. Returns whether that leaves it as it was in order, and adds no delete.
 #[inline]
-fn overlay_change<R: Hashable>(read: &Entries<R>, live: &mut Vec<u32>, first: usize, change: u32) {
-    let path = &read.paths[change as usize];
-    let found = live[first..].binary_search_by(|&index| compare(&read.paths[index as usize], path));
-    match (found, read.records[change as usize].is_delete()) {
-        (Ok(at), false) => live[first + at] = change,
-        (Ok(at), true) => _ = live.remove(first + at),
-        (Err(at), false) => live.insert(first + at, change),
-        (Err(_), true) => {}
-    }
+fn overlay_change<R: Hashable>(records: &mut Vec<R>, first: usize, change: &R) -> bool {
+    let Some(held) = records[first..].iter_mut().find(|held| held.name() == change.name()) else {
+        records.push(*change);
+        return false;
+    };
+    *held = *change;
+    !change.is_delete()
 }

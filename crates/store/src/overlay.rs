@@ -20,6 +20,9 @@ use crate::prefetch::Prefetcher;
 const CHUNK_CHANGES: u64 = 2048;
 const MOST_CHANGE_BYTES: usize = Form::Blind.record_bytes() + 8;
 
+/// A change's number if it was found, and its bytes.
+pub type Copied = (Option<u64>, [u8; MOST_CHANGE_BYTES]);
+
 /// A change's link in its cell's chain.
 #[derive(Clone, Copy)]
 pub struct Link {
@@ -117,12 +120,20 @@ impl<R: Record> Overlay<R> {
         }
     }
 
+    /// Copies some changes for [`Self::read`]. Their cache misses then overlap, and none is read back
+    /// while it is still being written.
+    #[inline]
+    pub fn copy_all(&self, numbers: impl ExactSizeIterator<Item = u64>, out: &mut Vec<Copied>) {
+        out.resize(numbers.len(), (None, [0; _]));
+        for (number, (found, bytes)) in numbers.zip(out) {
+            *found = self.copy(number, &mut bytes[..Self::CHANGE_BYTES]).map(|()| number);
+        }
+    }
+
     /// `None` if it is missing or damaged.
     #[inline]
-    pub fn read(&self, number: u64) -> Option<(R, Link)> {
-        let bytes = &mut [0; MOST_CHANGE_BYTES][..Self::CHANGE_BYTES];
-        self.copy(number, bytes)?;
-        Self::decode(number, bytes)
+    pub fn read((number, bytes): &Copied) -> Option<(R, Link)> {
+        Self::decode((*number)?, &bytes[..Self::CHANGE_BYTES])
     }
 
     /// The records of the changes after `numbers.start`, up to and including `numbers.end`.
@@ -227,18 +238,23 @@ mod tests {
         file.write_at(0, &chunk).unwrap();
         overlay.spill(&file, 0..chunk.len() as u64);
 
-        let (read, link) = overlay.read(5).unwrap();
+        let read_one = |number| {
+            let mut copied = Vec::new();
+            overlay.copy_all([number].into_iter(), &mut copied);
+            Overlay::<BlindRecord>::read(&copied[0])
+        };
+        let (read, link) = read_one(5).unwrap();
         assert_eq!(
             (read, link.previous, link.is_base, overlay.memory_bytes()),
             (record, 3, true, 0)
         );
-        assert!([0, 4, CHUNK_CHANGES + 1].into_iter().all(|other| overlay.read(other).is_none()));
+        assert!([0, 4, CHUNK_CHANGES + 1].into_iter().all(|other| read_one(other).is_none()));
         for bit in 4 * 72 * 8..5 * 72 * 8 {
             disk.flip_bit("spilled", bit);
-            assert!(overlay.read(5).is_none() && overlay.records(4..5).is_none(), "bit {bit}");
+            assert!(read_one(5).is_none() && overlay.records(4..5).is_none(), "bit {bit}");
             disk.flip_bit("spilled", bit);
         }
         file.resize(5 * 72 - 1).unwrap();
-        assert!(overlay.read(5).is_none());
+        assert!(read_one(5).is_none());
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, BatchNumber, Hash, Path, PathProof, Subtree};
 
+use crate::fetch::Entries;
 use crate::prefetch::Prefetcher;
 use crate::state::{Shared, State, Version};
 use crate::view::View;
@@ -157,8 +158,9 @@ impl<R: Hashable> Pinned<R> {
         self.read(|view| {
             let cell = view.grid.cell_of(path);
             let fetched = view.fetch(cell..cell + 1, &view.heads(cell..cell + 1))?;
-            let held = (0..fetched.len()).map(|at| fetched.entry(at)).find(|it| it.0 == path);
-            Ok(held.map(|(_, record)| *record).or_else(|| view.overflow.get(path)))
+            let Entries { paths, records } = fetched.entries;
+            let held = fetched.buckets[0].entries.clone().find(|&at| paths[at] == *path);
+            Ok(held.map(|at| records[at]).or_else(|| view.overflow.get(path)))
         })
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rootbook_hash::{Digest, Hashable};
 use rootbook_protocol::{AssetList, Hash, Path, Subtree, ValueHash};
 
-use crate::fetch::{Entries, Fetched, Found, fetch};
+use crate::fetch::{Entries, Found, fetch};
 use crate::overflow::{OverflowTrie, has_shared_word};
 use crate::overlay::Link;
 use crate::prefetch::{CALL, Prefetcher};
@@ -114,10 +114,10 @@ pub fn step<R: Hashable, E>(
         if group(number + 1).is_empty() {
             tree.prefetch_paths(group(0), &mut step.ahead);
         }
-        step.entries.reserve(fetched.len() + cells.len());
+        step.entries.reserve(fetched.entries.len() + cells.len());
         for (at, found) in fetched.buckets.iter().enumerate() {
             let places = starts[number * size + at]..starts[number * size + at + 1];
-            step.resolve((cells[at], heads[at]), updates, places, &fetched, found, &mut resolver)?;
+            step.resolve((cells[at], heads[at]), updates, places, &fetched.entries, found, &mut resolver)?;
         }
         step.finish_group(state, assets)?;
     }
@@ -181,7 +181,7 @@ impl<'a, R: Hashable> Step<'a, R> {
         (cell, head): (u32, Head),
         updates: Updates,
         places: Range<usize>,
-        fetched: &Fetched<R>,
+        fetched: &Entries<R>,
         found: &Found,
         resolver: &mut impl FnMut(usize, Option<&R>) -> Result<Option<R>, E>,
     ) -> Result<(), ApplyError<E>> {
@@ -191,7 +191,7 @@ impl<'a, R: Hashable> Step<'a, R> {
             let mut path = updates.paths[index];
             let mut old = if found.is_overflowed { self.overflow.get(&path) } else { None };
             while old.is_none() && !unmerged.is_empty() {
-                let (held, record) = fetched.entry(unmerged.start);
+                let (held, record) = (&fetched.paths[unmerged.start], &fetched.records[unmerged.start]);
                 match compare(held, &path) {
                     Ordering::Less => self.entries.push(held, record),
                     Ordering::Equal => old = Some(*record),
@@ -217,7 +217,7 @@ impl<'a, R: Hashable> Step<'a, R> {
             self.entries.truncate(first_entry);
             return Ok(());
         }
-        fetched.copy_to(unmerged, &mut self.entries);
+        self.entries.extend(fetched, unmerged);
         let (entries, is_overflowed) = (first_entry..self.entries.len(), found.is_overflowed);
         self.buckets.push(NewBucket {
             entries,

@@ -189,9 +189,9 @@ impl<R: Hashable> View<'_, R> {
 
     pub fn entries_from(&self, cells: Range<u32>, heads: &[Head]) -> Result<Entries<R>, Error> {
         let fetched = self.fetch(cells.clone(), heads)?;
-        let mut entries = Entries::with_capacity(fetched.len());
+        let mut entries = Entries::with_capacity(fetched.entries.len());
         for (cell, found) in cells.zip(&fetched.buckets) {
-            fetched.copy_to(found.entries.clone(), &mut entries);
+            entries.extend(&fetched.entries, found.entries.clone());
             if let Some(subtrie) = self.overflow.in_cell(self.grid, cell) {
                 let first = entries.len();
                 subtrie.records(&mut entries.records);

@@ -105,8 +105,9 @@ impl<R: Record> Segment<R> {
         }
     }
 
-    /// Appends the records of each span in turn, checked.
-    pub fn read(&self, spans: &[Span], out: &mut Vec<R>) -> Result<(), Damage> {
+    /// Appends the records of each span in turn, checked, and after each calls `then` with its place.
+    #[inline]
+    pub fn read(&self, spans: &[Span], out: &mut Vec<R>, mut then: impl FnMut(usize, &mut Vec<R>)) -> Result<(), Damage> {
         // A page fault waits for one read at a time, so a cold file is not read through its map.
         let mut copied = Vec::new();
         let is_cold = !self.is_mapped.load(Relaxed);
@@ -114,7 +115,7 @@ impl<R: Record> Segment<R> {
             copied = self.piece.copy_unchecked(spans.iter().map(|span| span.records.clone()))?;
         }
         let mut copied = &copied[..];
-        for span in spans {
+        for (at, span) in spans.iter().enumerate() {
             let records = span.records.clone();
             let bytes = if is_cold {
                 copied.split_off(..records.len() * R::BYTES)
@@ -127,6 +128,7 @@ impl<R: Record> Segment<R> {
             if bytes.map(checksum_of::<R>) != Some(span.checksum) {
                 return Err(self.piece.damage(records, "a bucket fails its checksum"));
             }
+            then(at, out);
         }
         Ok(())
     }
