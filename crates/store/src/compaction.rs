@@ -1,7 +1,7 @@
 //! One compaction: merging a slice's changes into a new segment.
 //!
-//! The index says where each changed cell lies. Only those are decoded: the bytes in between are
-//! copied, and so is their part of the index.
+//! The index says where each changed cell lies. Only those are looked at, and only those with an
+//! insert are hashed. The bytes in between are copied, and so is their part of the index.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -106,43 +106,70 @@ impl<R: Hashable> Compaction<R> {
 
         let paths = &self.changes.paths[self.merged..];
         let paths = &paths[..paths.partition_point(|path| grid.cell_of(path) < end)];
-        let (mut cells, mut records) = (Vec::with_capacity(paths.len()), Vec::new());
+        let changed = &self.changes.records[self.merged..];
+        let mut cells = Vec::with_capacity(paths.len());
+        let mut places = Vec::with_capacity(paths.len());
+        let mut unnamed = Vec::new();
         for changes in paths.chunk_by(|left, right| grid.cell_of(left) == grid.cell_of(right)) {
             let cell = grid.cell_of(&changes[0]);
             let bucket = bytes_of(cell..cell + 1)?;
             if checksum_of::<R>(bucket) != old_index.span(cell).checksum {
                 return Err(damaged_index(grid.cell_prefix(cell)).into());
             }
-            records.extend(bucket.chunks_exact(R::BYTES).map(R::read));
-            cells.push((cell, changes, bucket));
+            let changes = places.len()..places.len() + changes.len();
+            let are_named = find_by_name(bucket, &changed[changes.clone()], &mut places);
+            if !are_named {
+                unnamed.extend(bucket.chunks_exact(R::BYTES).map(R::read));
+                places.resize(changes.end, 0..0);
+            }
+            cells.push((cell, changes, bucket, are_named));
         }
-        let old_paths = R::paths(self.shared.store.lanes, &records);
+        let old_paths = R::paths(self.shared.store.lanes, &unnamed);
 
         let mut out = Vec::with_capacity(old.len() + paths.len() * R::BYTES);
         let (mut next_cell, mut old_paths) = (start, &old_paths[..]);
-        for (cell, changes, mut bucket) in cells {
+        for (cell, changes, bucket, are_named) in cells {
+            if !are_named {
+                let held = old_paths.split_off(..bucket.len() / R::BYTES).expect("each was hashed");
+                for change in changes.clone() {
+                    let before = held.partition_point(|it| compare(it, &paths[change]).is_lt());
+                    let is_held = held.get(before) == Some(&paths[change]);
+                    places[change] = before..before + usize::from(is_held);
+                }
+            }
             out.extend_from_slice(bytes_of(next_cell..cell)?);
             self.index.copy(old_index, next_cell..cell);
             let bucket_start = out.len();
-            let mut held = old_paths.split_off(..bucket.len() / R::BYTES).expect("each was hashed");
-            for (path, record) in changes.iter().zip(&self.changes.records[self.merged..]) {
-                let before = held.partition_point(|held| compare(held, path).is_lt());
-                out.extend_from_slice(&bucket[..before * R::BYTES]);
+            let mut passed = 0;
+            for (place, record) in places[changes.clone()].iter().zip(&changed[changes]) {
+                out.extend_from_slice(&bucket[passed * R::BYTES..place.start * R::BYTES]);
                 if !record.is_delete() {
                     record.write(&mut out);
                 }
-                let passed = before + usize::from(held.get(before) == Some(path));
-                (held, bucket) = (&held[passed..], &bucket[passed * R::BYTES..]);
+                passed = place.end;
             }
-            out.extend_from_slice(bucket);
+            out.extend_from_slice(&bucket[passed * R::BYTES..]);
             self.index.add::<R>(cell, &out[bucket_start..]);
-            (next_cell, self.merged) = (cell + 1, self.merged + changes.len());
+            next_cell = cell + 1;
         }
+        self.merged += paths.len();
         out.extend_from_slice(bytes_of(next_cell..end)?);
         self.index.copy(old_index, next_cell..end);
         self.writer.push(&out)?;
         Ok(out.len() as u64)
     }
+}
+
+/// Adds to `places` the record of an encoded `bucket` that each of its `changes` replaces, up to the
+/// first that replaces none. Returns whether all do. Only an insert needs the bucket's paths.
+#[inline]
+fn find_by_name<R: Hashable>(bucket: &[u8], changes: &[R], places: &mut Vec<Range<usize>>) -> bool {
+    let mut held = bucket.chunks_exact(R::BYTES).enumerate();
+    changes.iter().all(|change| {
+        let found = held.find(|(_, record)| record.first_chunk() == Some(change.name()));
+        places.extend(found.map(|(at, _)| at..at + 1));
+        found.is_some()
+    })
 }
 
 /// Deals the changes up to `target` into piles by path, each small enough to sort within the cache.

@@ -117,7 +117,14 @@ pub fn step<R: Hashable, E>(
         step.entries.reserve(fetched.entries.len() + cells.len());
         for (at, found) in fetched.buckets.iter().enumerate() {
             let places = starts[number * size + at]..starts[number * size + at + 1];
-            step.resolve((cells[at], heads[at]), updates, places, &fetched.entries, found, &mut resolver)?;
+            step.resolve(
+                (cells[at], heads[at]),
+                updates,
+                places,
+                &fetched.entries,
+                found,
+                &mut resolver,
+            )?;
         }
         step.finish_group(state, assets)?;
     }
@@ -191,7 +198,8 @@ impl<'a, R: Hashable> Step<'a, R> {
             let mut path = updates.paths[index];
             let mut old = if found.is_overflowed { self.overflow.get(&path) } else { None };
             while old.is_none() && !unmerged.is_empty() {
-                let (held, record) = (&fetched.paths[unmerged.start], &fetched.records[unmerged.start]);
+                let (held, record) =
+                    (&fetched.paths[unmerged.start], &fetched.records[unmerged.start]);
                 match compare(held, &path) {
                     Ordering::Less => self.entries.push(held, record),
                     Ordering::Equal => old = Some(*record),

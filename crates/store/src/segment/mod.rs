@@ -107,7 +107,12 @@ impl<R: Record> Segment<R> {
 
     /// Appends the records of each span in turn, checked, and after each calls `then` with its place.
     #[inline]
-    pub fn read(&self, spans: &[Span], out: &mut Vec<R>, mut then: impl FnMut(usize, &mut Vec<R>)) -> Result<(), Damage> {
+    pub fn read(
+        &self,
+        spans: &[Span],
+        out: &mut Vec<R>,
+        mut then: impl FnMut(usize, &mut Vec<R>),
+    ) -> Result<(), Damage> {
         // A page fault waits for one read at a time, so a cold file is not read through its map.
         let mut copied = Vec::new();
         let is_cold = !self.is_mapped.load(Relaxed);
