@@ -20,7 +20,7 @@ There are three layers, and later work should add to them and not beside them.
 
 `Engine` is either kind of slice, and `Engine::refitted` turns one into the other from its own files. `leaves/plan.rs` shares out the memory.
 
-**Records in place, for ledger nodes and proof servers,** should be a third kind of entry in the same buckets: the whole record and its key, with leaves hashed when a bucket is gathered.
+**Records in place, for ledger nodes and proof servers,** [lost on their restart](written-bytes.md#records-in-place). They would be a third kind of entry in the same buckets: the whole record and its key, with leaves hashed when a bucket is gathered.
 It has no twins to look up. `log/` then replaces the overlay, compaction and the restart cache as it stands, since it already stays behind the oldest retained version.
 What it lacks is readers. A proof of an old root needs the replaced entries, which `Placed` has, beside `undo.rs`'s hashes, and blocks that are freed only once no reader can hold them.
 
@@ -118,4 +118,3 @@ A disk with room for 1.4 times the segments, which is 27 GB blind, took between 
 3. Look a twin up by searching the segment and runs. It now reads the slice up to that cell, for up to a second.
 4. A start hashes every record. Saving the cells' hashes with each merge would spare the inner nodes, which are three fifths of its hashing.
 5. Short slices for leaves in the slices that keep records, if mixed auditors prove common.
-6. Every batch still pays for every asset. The spec hashes a touched slice's whole totals, so that part stays. The cloning in `SliceTotals::after`, `Owed::sum` over all slices and `Total`'s long division can go.
