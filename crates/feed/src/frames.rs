@@ -68,6 +68,8 @@ impl Frames {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Extra {
     None,
+    /// Only the frequent heartbeats that the others bring too.
+    Warmth,
     /// So that a relay can make short slices.
     Inserts,
     ShortSlices,
@@ -77,6 +79,7 @@ impl Extra {
     pub(crate) fn query(self) -> &'static str {
         match self {
             Self::None => "",
+            Self::Warmth => "&extra=warm",
             Self::Inserts => "&extra=inserts",
             Self::ShortSlices => "&extra=short",
         }
@@ -85,6 +88,7 @@ impl Extra {
     /// One that is not known may be a later release's, and is passed over.
     pub(crate) fn named(name: Option<String>) -> Self {
         match name.as_deref() {
+            Some("warm") => Self::Warmth,
             Some("inserts") => Self::Inserts,
             Some("short") => Self::ShortSlices,
             _ => Self::None,

@@ -85,7 +85,8 @@ pub struct ClientSettings {
     /// For how long a source that failed is tried last.
     pub shun_ms: u64,
     /// A batch that another source has had for this long, and for twice as long as is usual, is
-    /// fetched from there as well. With 0, none is.
+    /// fetched from there as well. With 0, a follower does not hear when other sources get a batch, and
+    /// leaves its own only if that fails or falls behind.
     pub hedge_ms: u64,
     /// How many streams an auditor reads while it is far behind.
     pub catch_up_streams: usize,

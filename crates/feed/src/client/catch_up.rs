@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use futures::future::{pending, select_all};
 use rootbook_io::reached;
-use rootbook_protocol::{BatchNumber, SliceRange};
+use rootbook_protocol::{BatchNumber, Evidence, SliceRange};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::probe::StreamState;
 use super::reading::{Reading, Subscription};
-use super::{FeedError, Sources, hedge};
+use super::{FeedError, Sources, heads, hedge, race};
 
 const FAR_BEHIND_BATCHES: u64 = 16;
 
@@ -24,7 +25,7 @@ pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> Feed
         tokio::select! {
             biased;
             error = Reading::new(subscription, range, main).run() => return error,
-            evidence = hedge::run(subscription, main) => return FeedError::Contradiction(evidence),
+            evidence = back_up(subscription, main) => return FeedError::Contradiction(evidence),
             () = until_far_behind(subscription, main) => {}
         }
         reached!("feed: a follower catches up over several streams");
@@ -43,6 +44,20 @@ pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> Feed
             () = level => {}
             (error, ..) = select_all(streams.map(Box::pin)) => return error,
         }
+    }
+}
+
+/// Makes up for a late source with the others. Ends only on a contradiction.
+async fn back_up(subscription: &Subscription, main: &StreamState) -> Evidence {
+    if subscription.client.0.settings.hedge_ms == 0 {
+        return pending().await;
+    }
+    let heard = watch::Sender::default();
+    tokio::select! {
+        biased;
+        never = heads::listen(&subscription.client, main, &heard) => match never {},
+        never = race::run(subscription, main, heard.subscribe()) => match never {},
+        evidence = hedge::run(subscription, main, heard.subscribe()) => evidence,
     }
 }
 

@@ -29,7 +29,7 @@ pub struct Follower {
 impl FeedClient {
     /// Follows on from a header that the caller has accepted. With no `range`, every slice.
     pub fn follow(&self, after: SignedHeader, form: Form, range: Option<SliceRange>) -> Follower {
-        let extra = if self.1 == Sources::Upstream { Extra::Inserts } else { Extra::None };
+        let extra = if self.1 == Sources::Upstream { Extra::Inserts } else { Extra::Warmth };
         self.subscribe(after, form, range.unwrap_or(after.header.slicing.all()), extra)
     }
 

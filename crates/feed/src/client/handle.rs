@@ -37,6 +37,10 @@ pub(super) struct Shared {
     /// The ledger node that was last known to lead, if anything is finding that out.
     pub(super) leader: Mutex<Option<String>>,
     nearness: Mutex<Nearness>,
+    /// The sources that keep getting their batches later than their rivals.
+    pub(super) tardy: Mutex<BTreeSet<String>>,
+    /// Where a stream last got a batch.
+    pub(super) supplier: Mutex<Option<String>>,
     pub(super) failed: Mutex<BTreeMap<String, Shunned>>,
     /// The sources that left a request unanswered, and have not been heard since. A shun may end while
     /// the next source is being waited for, so single requests ask these last for as long as that lasts.
@@ -84,6 +88,8 @@ impl FeedClient {
             settings,
             leader,
             nearness,
+            tardy: Mutex::default(),
+            supplier: Mutex::default(),
             failed,
             mute: Mutex::default(),
             unheard,
@@ -105,6 +111,11 @@ impl FeedClient {
 
     pub(crate) fn transport(&self) -> &Transport {
         &self.0.transport
+    }
+
+    /// The source that last sent it a batch.
+    pub fn supplier(&self) -> Option<String> {
+        self.0.supplier.lock().clone()
     }
 
     /// The sources that did not answer when a batch was last found [gone](FeedError::Gone).
@@ -169,6 +180,16 @@ impl FeedClient {
         )
     }
 
+    /// Its own source and the next few that are like it, or none if it has no such choice.
+    pub(super) fn rivals(&self) -> Vec<String> {
+        let best = self.tiers().into_iter().next().unwrap_or_default();
+        self.1.rivals(&self.0.transport.roster(), best, self.0.leader.lock().as_deref())
+    }
+
+    pub(super) fn round_trip_to(&self, source: &str) -> Option<Duration> {
+        self.0.nearness.lock().round_trip_to(source)
+    }
+
     /// Keeps timing a round trip to each source, even an only one, since traces need its clock.
     pub(super) async fn measure_sources(&self) -> Infallible {
         let measure = async |source: String| {
@@ -184,9 +205,15 @@ impl FeedClient {
         }
     }
 
-    /// Every source, the best first. Those that failed of late come last, the latest very last.
+    /// Every source, the best first. Tardy ones come last in their tier, and those that failed of late
+    /// last of all, the latest very last.
     pub(super) fn order(&self) -> Vec<Peer> {
-        let mut names = self.tiers().concat();
+        let mut tiers = self.tiers();
+        if let Some(best) = tiers.first_mut() {
+            let tardy = self.0.tardy.lock();
+            best.sort_by_key(|name| tardy.contains(name));
+        }
+        let mut names = tiers.concat();
         let mut failed = self.0.failed.lock();
         failed.retain(|_, shunned| Instant::now() < shunned.until);
         names.sort_by_key(|name| failed.get(name).map(|shunned| shunned.failed_at));

@@ -4,22 +4,21 @@
 //! Meanwhile a second stream keeps the batches on time. It starts when another source has had a
 //! batch for longer than the first usually needs, and ends when the first is on time again.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{Fuse, FusedFuture, pending};
+use futures::future::{Fuse, FusedFuture};
 use rootbook_io::reached;
-use rootbook_protocol::{BatchNumber, Evidence, FrameKind};
-use rootbook_rpc::{CallError, Peer, Route};
+use rootbook_protocol::{BatchNumber, Evidence};
+use rootbook_rpc::Peer;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use super::Miss;
+use super::heads::{Heads, next_best};
 use super::probe::StreamState;
 use super::reading::{Reading, Subscription};
-use crate::frames::{Frames, head_in};
+use super::{FeedClient, Miss};
 
 /// A follower that is further behind is catching up, which a second copy would only slow.
 const MOST_BATCHES_BEHIND: u64 = 4;
@@ -28,14 +27,14 @@ const FIRST_LATENESS: Duration = Duration::from_millis(250);
 /// A follower that is usually later than this is slow from every source, or the probe will move it.
 const MOST_LATENESS: Duration = Duration::from_millis(500);
 
-/// The next best source, and its newest batch by its own word.
-type News = Option<(Peer, BatchNumber)>;
-
 /// Backs up the stream that `main` measures. Ends only on a contradiction.
-pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> Evidence {
+pub(super) async fn run(
+    subscription: &Subscription,
+    main: &StreamState,
+    mut heads: watch::Receiver<Heads>,
+) -> Evidence {
     let least = Duration::from_millis(subscription.client.0.settings.hedge_ms);
-    let (sender, mut news) = watch::channel(None);
-    let mut listening = std::pin::pin!(listen(subscription, main, sender));
+    let mut told = None;
     let mut second = Box::pin(Fuse::terminated());
     let mut usual = FIRST_LATENESS;
     loop {
@@ -43,8 +42,7 @@ pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> Evid
         let patience = if second.is_terminated() { least.max(2 * usual) } else { least };
         let may_help = usual <= MOST_LATENESS;
         let mut timing = std::pin::pin!(async {
-            news.changed().await.expect("the listener never ends");
-            let (source, batch) = news.borrow_and_update().clone()?;
+            let (source, batch) = news(&subscription.client, main, &mut heads, &mut told).await;
             let hedge = || {
                 if may_help {
                     start.send_replace(Some(source));
@@ -55,7 +53,6 @@ pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> Evid
         let arrival = loop {
             tokio::select! {
                 biased;
-                never = &mut listening => match never {},
                 Some(evidence) = &mut second => return evidence,
                 Ok(()) = starting.changed(), if second.is_terminated() => {
                     reached!("feed: a second source is asked for a late batch");
@@ -121,59 +118,20 @@ async fn read_once(
     }
 }
 
-/// Tells of each batch that the next best source gets.
-async fn listen(
-    subscription: &Subscription,
+/// Waits until the next best source has another batch than `told`, and gives both.
+async fn news(
+    client: &FeedClient,
     main: &StreamState,
-    news: watch::Sender<News>,
-) -> Infallible {
-    let client = &subscription.client;
-    if client.0.settings.hedge_ms == 0 {
-        return pending().await;
-    }
-    let next_best = || {
-        let order = client.order();
-        let current = main.source().or_else(|| Some(order.first()?.name().into()))?;
-        order.into_iter().find(|source| source.name() != current)
-    };
-    let hear = async |source: &Peer| -> Result<Infallible, CallError> {
-        let reply = source.get(Route::Heads.path()).timeout(client.stall()).send().await?;
-        let mut frames = Frames::new(reply, client.stall());
-        loop {
-            if let (FrameKind::Head, payload) = frames.next().await? {
-                let head = head_in(&payload)?;
-                if news.borrow().as_ref().is_none_or(|(_, told)| *told != head) {
-                    news.send_replace(Some((source.clone(), head)));
-                }
-            }
-        }
-    };
-    let settings = client.0.settings;
-    let pause = |ms: u64| sleep(Duration::from_millis(ms.max(1)));
+    heads: &mut watch::Receiver<Heads>,
+    told: &mut Option<BatchNumber>,
+) -> (Peer, BatchNumber) {
     loop {
-        let Some(source) = next_best() else {
-            pause(settings.probe_ms).await;
-            continue;
-        };
-        let listening = async {
-            let Err(error) = hear(&source).await;
-            // A feed server of release 0.3.0 has no such route.
-            pause(if error.status().is_some() { settings.shun_ms } else { settings.retry_ms })
-                .await;
-        };
-        let outranked = async {
-            while next_best().is_some_and(|best| best.name() == source.name()) {
-                tokio::select! {
-                    biased;
-                    () = main.connected.notified() => {}
-                    () = pause(settings.probe_ms) => {}
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            () = outranked => {}
-            () = listening => {}
+        let source = next_best(client, main);
+        let head = source.as_ref().and_then(|it| heads.borrow_and_update().get(it.name()).copied());
+        if let Some(news) = source.zip(head).filter(|_| head != *told) {
+            *told = head;
+            return news;
         }
+        heads.changed().await.expect("the listener never ends");
     }
 }

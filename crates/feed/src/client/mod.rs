@@ -8,17 +8,21 @@
 //!
 //! `fetch` makes single requests. A `follower` runs one or more streams (`reading`, `hedge`,
 //! `catch_up`), which `merger` joins, while `probe` decides when to change source. It
-//! prefers one that `nearness` finds near.
+//! prefers one that `nearness` finds near. From the other sources' `heads`, `punctuality` finds those
+//! that are often late, and `race` one that has a batch first.
 
 mod catch_up;
 mod fetch;
 mod follower;
 mod handle;
 mod headers;
+mod heads;
 mod hedge;
 mod merger;
 mod nearness;
 mod probe;
+mod punctuality;
+mod race;
 mod reading;
 mod sources;
 

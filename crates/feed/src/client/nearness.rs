@@ -24,6 +24,10 @@ impl Nearness {
         }
     }
 
+    pub(super) fn round_trip_to(&self, source: &str) -> Option<Duration> {
+        self.0.get(source)?.so_far()
+    }
+
     /// The near ones, and the far ones. One that has not been measured is not known to be far.
     pub(super) fn split(&self, sources: Vec<String>) -> (Vec<String>, Vec<String>) {
         let round_trip = |source: &String| self.0.get(source)?.settled();

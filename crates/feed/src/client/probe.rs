@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rootbook_protocol::{BatchNumber, Evidence};
 use rootbook_rpc::Peer;
 use tokio::sync::{Notify, watch};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::{FeedClient, Miss};
 
@@ -50,6 +50,8 @@ pub(super) struct StreamState {
     pub(super) connected: Notify,
     /// The [hedge](super::hedge), while there is one.
     pub(super) second: Mutex<Weak<StreamState>>,
+    /// Until when it does not go back to its own source.
+    pub(super) stays_until: Mutex<Option<Instant>>,
     /// The newest batch that this very stream has read to its end.
     finished: watch::Sender<BatchNumber>,
 }
@@ -57,8 +59,8 @@ pub(super) struct StreamState {
 impl StreamState {
     pub(super) fn at(batch: BatchNumber) -> Self {
         let (progress, finished) = (Mutex::new(Progress::at(batch)), watch::Sender::new(batch));
-        let (advised, connected, second) = Default::default();
-        Self { progress, advised, connected, second, finished }
+        let (advised, connected, second, stays_until) = Default::default();
+        Self { progress, advised, connected, second, stays_until, finished }
     }
 
     pub(super) fn source(&self) -> Option<String> {
@@ -155,6 +157,8 @@ pub(super) enum Lag {
     /// It used to keep up. Only a connection that did can earn this, so a follower that drops half
     /// a batch for it still gets somewhere.
     Slowed,
+    /// Another has this batch, on which it has not begun.
+    Outrun(BatchNumber),
 }
 
 /// What the probes of one connection have found.
@@ -212,7 +216,7 @@ impl ProbeHistory {
 /// Advises the reader when to move. Ends only on a fork.
 pub(super) async fn run(
     client: &FeedClient,
-    StreamState { progress, advised, .. }: &StreamState,
+    StreamState { progress, advised, stays_until, .. }: &StreamState,
 ) -> Evidence {
     let period = Duration::from_millis(client.0.settings.probe_ms.max(1));
     let mut ticks = interval(period);
@@ -257,6 +261,8 @@ pub(super) async fn run(
             client.shun_for(&current, 1 << times.saturating_sub(1).min(MOST_DOUBLINGS));
             tracing::info!(source = current.name(), "a source of the feed lags");
             heads.iter().find(|(_, head)| *head == elsewhere)
+        } else if *stays_until.lock() > Some(Instant::now()) {
+            None
         } else {
             // Going back to its own source keeps the followers spread, and off the ledger nodes.
             let home = order.first().map(Peer::name);

@@ -192,7 +192,10 @@ impl<'a> Reading<'a> {
     }
 
     fn take_advice(&self, is_heeded: fn(Option<Lag>) -> bool) -> Option<Peer> {
-        Some(self.progress.lock().advice.take_if(|advice| is_heeded(advice.lag))?.better)
+        let advice = self.progress.lock().advice.take_if(|advice| is_heeded(advice.lag))?;
+        let has_come =
+            matches!(advice.lag, Some(Lag::Outrun(batch)) if batch <= self.last.header.batch);
+        (!has_come).then_some(advice.better)
     }
 
     async fn advice(&self, is_heeded: fn(Option<Lag>) -> bool) -> Peer {
@@ -295,6 +298,7 @@ impl<'a> Reading<'a> {
             if group_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
                 batch_bytes += mem::take(&mut group_bytes) as u64;
                 if slice == self.range.last() {
+                    *self.client.0.supplier.lock() = Some(source.name().into());
                     self.client.0.tracer.delivered(published.batch().0, source.name(), batch_bytes);
                 }
                 let (first, group) = (slice + 1 - group.len(), mem::take(&mut group));

@@ -8,6 +8,8 @@ use super::nearness::Nearness;
 /// How many relays read the ledger nodes. All others read a relay, so the ledger sends no more
 /// however many there are.
 const LEDGER_FED: usize = 4;
+/// How many sources a follower compares, its own among them.
+const RIVALS: usize = 3;
 
 /// Looked up in the roster at each try, so a new relay is used without a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +70,25 @@ impl Sources {
             [names, last].concat()
         };
         tiers.into_iter().map(in_order).filter(|tier| !tier.is_empty()).collect()
+    }
+
+    /// The first of the `best` tier, and the next that should have a batch just as soon. A relay on a
+    /// higher level has it sooner, but its link could not carry all the followers that this would draw.
+    pub(super) fn rivals(
+        self,
+        roster: &Roster,
+        mut best: Vec<String>,
+        leader: Option<&str>,
+    ) -> Vec<String> {
+        let level = |name: &String| {
+            roster.with_role(Role::Relay).position(|relay| relay.name == *name).map(level_above)
+        };
+        let own_level = best.first().map(level);
+        best.retain(|name| Some(level(name)) == own_level && Some(name.as_str()) != leader);
+        best.truncate(RIVALS);
+        // A worker must stay with its head.
+        let may_choose = !matches!(self, Self::Ledgers | Self::LedgersForFollowers);
+        if may_choose && best.len() > 1 { best } else { Vec::new() }
     }
 
     /// Whether `relay` reads the ledger nodes when all is well.

@@ -25,9 +25,9 @@ const MAX_REPORT_BYTES: usize = 16 << 10;
 const STORING_TIMEOUT: Duration = Duration::from_secs(2);
 /// For an old batch to be fetched. It is less than a reader waits for an answer.
 const FETCH_PATIENCE: Duration = Duration::from_secs(8);
-/// The longest silence on a stream of short slices, or to a relay. Linux halves the window of a
-/// connection that has sent nothing for a round trip and 200 ms, and the next batch then takes a
-/// round trip more.
+/// The longest silence on a stream with any extra. Linux halves the window of a connection that has
+/// sent nothing for a round trip and 200 ms, and the next batch then takes a round trip more.
+/// Readers of the plain feed may count heartbeats as seconds.
 const KEEP_WARM: Duration = Duration::from_millis(150);
 
 impl FeedServer {

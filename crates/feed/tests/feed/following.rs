@@ -397,7 +397,15 @@ pub async fn worst_delay(
 /// waited out the batch in hand, and did it all again each time that they went home.
 #[tokio::test(start_paused = true)]
 async fn a_source_that_turns_slow_is_left_soon_and_tried_again_ever_more_rarely() {
-    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(BatchNumber(330)));
+    // One that hears the others' heads sees that its source is still slow, and need not try it.
+    for (hedge_ms, streams) in [(0, 4), (100, 1)] {
+        leaves_a_slow_source(hedge_ms, streams).await;
+    }
+}
+
+async fn leaves_a_slow_source(hedge_ms: u64, streams: usize) {
+    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::new(BatchNumber(330)));
+    cluster.settings.client.hedge_ms = hedge_ms;
     let home = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
     let mut follower = follow(&cluster, &chain, BatchNumber(0));
@@ -408,7 +416,7 @@ async fn a_source_that_turns_slow_is_left_soon_and_tried_again_ever_more_rarely(
         worst_delay([&home, &other], &mut follower, &chain, BatchNumber(11)..=BatchNumber(200))
             .await;
     assert!(worst <= Duration::from_secs(2), "a batch took {worst:?}");
-    assert_eq!(home.calls_to("stream"), 4, "it goes home after 10, 20 and 40 s");
+    assert_eq!(home.calls_to("stream"), streams, "a try comes after 10, 20 and 40 s");
 
     home.conduct.lock().delay_per_chunk = Duration::ZERO;
     worst_delay([&home, &other], &mut follower, &chain, BatchNumber(201)..=BatchNumber(330)).await;

@@ -13,5 +13,6 @@ mod following;
 mod late_sources;
 mod old_cosignatures;
 mod past;
+mod racing;
 mod relaying;
 mod serving;
