@@ -18,6 +18,8 @@ use crate::frames::malformed;
 
 /// The most cosignatures in one post or one frame.
 pub const MAX_COSIGNATURES: usize = 1024;
+/// How many feed servers an auditor need post its cosignatures to.
+pub const COSIGNATURE_COPIES: usize = 3;
 /// The most accounts in one call for [`credentials`], whose signatures take a few milliseconds.
 pub const MAX_CREDENTIALS: usize = 128;
 /// The most runs of batches in one answer to [`uncosigned`].

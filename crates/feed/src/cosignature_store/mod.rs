@@ -5,6 +5,7 @@
 //! `board/cosignatures`. A feed server syncs before it answers a post, and a proof server once a
 //! second. What damage takes is signed again by its auditor.
 
+mod elsewhere;
 mod file;
 mod follow;
 mod handle;

@@ -119,7 +119,11 @@ impl FeedServer {
                 self.limited(&caller, async { Ok(stream) }).await
             }
             (Route::BatchCosignatures, [batch, ..]) => {
-                let kept = cosignatures.of_batch(parse(batch, "the batch")?).await?;
+                let batch = parse(batch, "the batch")?;
+                let mut kept = cosignatures.of_batch(batch).await?;
+                if !is_feed_server(&caller) {
+                    cosignatures.add_those_posted_elsewhere(batch, &mut kept).await;
+                }
                 Ok(reply::bytes(joined(&kept)))
             }
             (Route::PostCosignatures, _) => {
@@ -191,8 +195,8 @@ impl FeedServer {
         start: impl Future<Output = Result<Chunks, Refusal>>,
     ) -> Result<Response, Refusal> {
         // A relay asks on behalf of many, so only the port's limit on connections holds it.
-        let is_feed_server = matches!(caller.role, Role::Ledger | Role::Relay);
-        let limit = if is_feed_server { usize::MAX } else { self.0.settings.streams_per_follower };
+        let limit =
+            if is_feed_server(caller) { usize::MAX } else { self.0.settings.streams_per_follower };
         let slot = self.take_slot(caller, "streams", limit)?;
         let chunks = start.await?.take_until(self.0.streams_end.clone().cancelled_owned());
         Ok(reply::stream(chunks.inspect(move |_| _ = &slot)))
@@ -207,4 +211,8 @@ impl FeedServer {
         }
         Ok(slot.clone())
     }
+}
+
+fn is_feed_server(caller: &Caller) -> bool {
+    matches!(caller.role, Role::Ledger | Role::Relay)
 }

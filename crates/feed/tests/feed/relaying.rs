@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use rootbook_feed::*;
 use rootbook_io::MemoryDisk;
-use rootbook_protocol::{BatchNumber, BlindRecord, Encoded, Evidence, Form, LedgerKey, Root};
+use rootbook_protocol::{
+    BatchNumber, BlindRecord, Cosignature, Encoded, Evidence, Form, LedgerKey, Root,
+};
 use rootbook_rpc::{NodeStatus, State};
 
 use crate::support::*;
@@ -403,4 +405,23 @@ async fn an_idle_relay_says_so_when_its_disk_is_full() {
     disk.set_capacity(None);
     disk.set_file_capacity(Some(disk.files().len()));
     assert!(!has_room().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_was_not_posted_a_cosignature_answers_for_it_before_it_is_stored() {
+    let (mut cluster, chain) = (Cluster::new(1, 4), Chain::new(BatchNumber(1)));
+    cluster.fill_store(&chain).await;
+    let _ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(1)).await;
+    let relays = [1, 2, 3, 4].map(|it| cluster.relay(&format!("relay-{it}"), &MemoryDisk::new()));
+    pass_seconds(2).await;
+    let header = chain.signed(BatchNumber(1)).header;
+    let slices = header.slicing.all();
+    let posted = [Cosignature::new(&header, Form::Blind, slices, BatchNumber(0), &auditor_key(2))];
+    for relay in ["relay-1", "relay-2"] {
+        calls::post_cosignatures(&cluster.peer("auditor-2", relay), &posted).await.unwrap();
+    }
+    let asked = cluster.peer("prover-1", "relay-4");
+    assert_eq!(calls::cosignatures_of(&asked, header.batch).await.unwrap(), posted);
+    relays[0].stop.cancel();
+    assert_eq!(calls::cosignatures_of(&asked, header.batch).await.unwrap(), posted);
 }

@@ -3,6 +3,7 @@
 //! Replay, repair and the halt are the [`Follower`]'s. This module signs what it accepts, and keeps
 //! every feed server told. An auditor only dials out, and no feed server can hold it up.
 
+mod addressees;
 mod backlog;
 mod going_back;
 mod header_ring;

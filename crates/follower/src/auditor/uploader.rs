@@ -1,7 +1,8 @@
 //! Keeping each feed server told: cosignatures, reports and evidence.
 //!
 //! Nothing is queued. Each feed server has an uploader, which sends whatever it lacks of the present
-//! state. So a dead or slow one costs no memory and delays no other.
+//! state. So a dead or slow one costs no memory and delays no other. Only the
+//! [addressees](super::addressees) get cosignatures.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -15,6 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::auditor::addressees::Failing;
 use crate::auditor::backlog::Failure;
 use crate::auditor::outbox::Outbox;
 
@@ -27,6 +29,7 @@ impl Outbox {
     /// Runs an uploader for each feed server, as the roster changes.
     pub async fn serve_feed_servers(self) -> Infallible {
         let mut uploaders = BTreeMap::new();
+        let failing = Failing::default();
         loop {
             let roster = self.transport.roster();
             uploaders.retain(|name, _| {
@@ -36,7 +39,13 @@ impl Outbox {
                 uploaders.entry(feed_server.name.clone()).or_insert_with(|| {
                     let feed_server = self.transport.peer(&feed_server.name);
                     let (is_back, has_gap) = Default::default();
-                    let uploader = Uploader { outbox: self.clone(), feed_server, is_back, has_gap };
+                    let uploader = Uploader {
+                        outbox: self.clone(),
+                        feed_server,
+                        failing: failing.clone(),
+                        is_back,
+                        has_gap,
+                    };
                     AbortOnDropHandle::new(tokio::spawn(uploader.run()))
                 });
             }
@@ -48,6 +57,7 @@ impl Outbox {
 struct Uploader {
     outbox: Outbox,
     feed_server: Peer,
+    failing: Failing,
     /// The feed server answers again after a failure, and may have lost what it was sent.
     is_back: watch::Sender<()>,
     /// The feed server may lack cosignatures that are no longer among the recent ones.
@@ -65,14 +75,41 @@ impl Uploader {
         );
     }
 
+    fn is_addressee(&self) -> bool {
+        self.outbox.is_addressee(self.feed_server.name(), &self.failing)
+    }
+
+    /// Says whether they must be posted again.
+    async fn post(&self, way: &Peer, cosignatures: &[Cosignature]) -> bool {
+        if cosignatures.is_empty() {
+            return false;
+        }
+        let has_failed = is_worth_repeating(post_cosignatures(way, cosignatures).await);
+        self.failing.send_if_modified(|failing| match has_failed {
+            true => failing.insert(way.name().into()),
+            false => failing.remove(way.name()),
+        });
+        has_failed
+    }
+
     async fn send_cosignatures(&self) -> Infallible {
         let mut recent = self.outbox.recent.clone();
         // A shared pool may have no connection idle, and a new one costs two round trips.
         let feed_server = self.feed_server.dedicated();
+        let mut failing = self.failing.subscribe();
         let mut delivered = None;
         loop {
+            if !self.is_addressee() {
+                delivered = None;
+                tokio::select! {
+                    biased;
+                    Ok(()) = recent.changed() => {}
+                    _ = failing.changed() => {}
+                }
+                continue;
+            }
             let unsent = lacking(&recent.borrow_and_update(), delivered, self.outbox.first_batch());
-            if is_worth_repeating(post_cosignatures(&feed_server, &unsent).await) {
+            if self.post(&feed_server, &unsent).await {
                 delivered = None;
                 sleep(self.outbox.retry_pause()).await;
                 continue;
@@ -99,7 +136,7 @@ impl Uploader {
             let _or_it_is_time = timeout(self.outbox.repost_period(), is_back.changed()).await;
             let provable =
                 || lacking(&self.outbox.recent.borrow(), None, self.outbox.first_batch());
-            while is_worth_repeating(post_cosignatures(&self.feed_server, &provable()).await) {
+            while self.is_addressee() && self.post(&self.feed_server, &provable()).await {
                 sleep(self.outbox.retry_pause()).await;
             }
         }
@@ -110,6 +147,9 @@ impl Uploader {
         loop {
             let _or_it_is_time =
                 timeout(self.outbox.repost_period(), self.has_gap.notified()).await;
+            if !self.is_addressee() {
+                continue;
+            }
             match self.outbox.fill_gaps(&self.feed_server).await {
                 Ok(()) => {}
                 // Not a warning: `send_reports` logs an outage, and release 0.3.0 lacks the route.

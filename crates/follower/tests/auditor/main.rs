@@ -1,6 +1,7 @@
 //! A whole auditor, in each form, against mock feed servers and a ledger that can be told to lie.
 
 mod accusations;
+mod addressees;
 mod backlogs;
 mod comparing;
 mod crashes;
