@@ -120,6 +120,8 @@ pub struct ServerSettings {
     /// How fast the newest batch is sent to each auditor, unless it would then take over 80 ms.
     /// With 0, as fast as it is read.
     pub pace_bytes_per_s: u64,
+    /// Whether the two thirds of its auditors that cosign soonest get the newest batch before the rest.
+    pub quickest_first: bool,
     /// Whether auditors too are led past a lost object. They never cosign the batches that need it, so
     /// set this only once no backup has it, and until they have joined.
     pub auditors_may_skip: bool,
@@ -131,6 +133,7 @@ impl Default for ServerSettings {
             heartbeat_ms: 1000,
             streams_per_follower: 64,
             pace_bytes_per_s: 32 * MIB,
+            quickest_first: true,
             auditors_may_skip: false,
         }
     }

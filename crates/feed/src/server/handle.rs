@@ -16,6 +16,7 @@ use super::batches::BatchSource;
 use super::inbox::Inbox;
 use super::latencies::Latencies;
 use super::obstacles::Obstacles;
+use super::turns::Turns;
 use crate::evidence_files::member_of;
 use crate::{Archive, CosignatureStore, FeedClient, LEAVE_FREE_BYTES, ServerSettings};
 
@@ -28,7 +29,8 @@ pub(super) struct Shared {
     pub(super) cosignatures: CosignatureStore,
     pub(super) inbox: Arc<Inbox>,
     pub(super) accusations: Accusations,
-    pub(super) latencies: Latencies,
+    pub(super) latencies: Arc<Latencies>,
+    pub(super) turns: Arc<Turns>,
     pub(super) pieces: Arc<dyn Pieces>,
     pub(super) settings: ServerSettings,
     /// By member and kind of request. Each request under way holds a clone of its entry.
@@ -69,6 +71,7 @@ impl FeedServer {
         settings: ServerSettings,
     ) -> Self {
         let latencies = Latencies::start(host, source.archive.clone(), cosignatures.clone());
+        let latencies = Arc::new(latencies);
         let inbox = Arc::new(Inbox::new(host, cosignatures.history(), LEAVE_FREE_BYTES));
         let accusations =
             Accusations::start(inbox.clone(), source.archive.clone(), cosignatures.clone());
@@ -79,6 +82,7 @@ impl FeedServer {
             cosignatures,
             inbox,
             accusations,
+            turns: Turns::new(latencies.clone()),
             latencies,
             pieces,
             settings,

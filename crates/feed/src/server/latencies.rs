@@ -73,6 +73,15 @@ impl Latencies {
         }
     }
 
+    /// How many ms the auditor's last cosignature took, unless it has fallen behind since.
+    pub(super) fn of_late(&self, auditor: &PublicKey) -> Option<u64> {
+        let timings = self.timings.lock();
+        let last = timings.auditors.get(auditor)?;
+        let mut later = timings.batches.range(last.batch + 1..);
+        let is_behind = later.next().is_some_and(|(_, next)| next.age_ms() > Some(last.latency_ms));
+        Some(last.latency_ms).filter(|_| !is_behind)
+    }
+
     pub(super) fn recent(&self) -> Recent {
         let (newest, auditors): (Vec<_>, _) = {
             let timings = self.timings.lock();

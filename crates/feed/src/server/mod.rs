@@ -17,6 +17,7 @@ mod routes;
 mod stored_evidence;
 mod stored_pieces;
 mod streams;
+mod turns;
 
 use std::io;
 

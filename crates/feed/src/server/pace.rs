@@ -18,17 +18,33 @@ const SHORTEST: Duration = Duration::from_millis(1);
 /// Slices that reach a relay late make up no more time than this, or they would leave in a burst.
 const MOST_OVERDUE: Duration = Duration::from_millis(8);
 
-/// Lets `count` frames through at `bytes_per_s`, or at once if that is 0.
+/// When a reader is sent a batch, in shares of the time that the batch takes at the usual pace.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    pub(super) start: f64,
+    pub(super) length: f64,
+}
+
+impl Turn {
+    pub(super) const WHOLE: Self = Self { start: 0., length: 1. };
+}
+
+/// Lets `count` frames through within `turn`, or at once if the usual pace, `bytes_per_s`, is 0.
 pub(super) fn paced(
     frames: impl Stream<Item = io::Result<[Bytes; 2]>>,
     count: usize,
     bytes_per_s: u64,
+    turn: Turn,
 ) -> impl Stream<Item = io::Result<[Bytes; 2]>> {
     let (mut due, longest_each) = (Instant::now(), LONGEST / count as u32);
+    let mut start = Some(turn.start);
     frames.and_then(move |frame| {
         let nanos = (frame[1].len() as u64 * 1_000_000_000).checked_div(bytes_per_s).unwrap_or(0);
+        let usual = Duration::from_nanos(nanos).min(longest_each);
+        // Paths are hashes, so the first slice tells the size of them all.
+        due += start.take().map_or(Duration::ZERO, |start| usual.mul_f64(start * count as f64));
         due += Instant::now().saturating_duration_since(due + MOST_OVERDUE);
-        let next = due + Duration::from_nanos(nanos).min(longest_each);
+        let next = due + usual.mul_f64(turn.length);
         let due = std::mem::replace(&mut due, next);
         async move {
             if due > Instant::now() + SHORTEST {
@@ -55,7 +71,7 @@ mod tests {
         ] {
             let (frame, began) = ([Bytes::new(), vec![0; bytes].into()], Instant::now());
             let frames = stream::repeat(frame).take(64).map(Ok);
-            assert_eq!(paced(frames, 64, pace as u64).count().await, 64);
+            assert_eq!(paced(frames, 64, pace as u64, Turn::WHOLE).count().await, 64);
             assert!(ms.contains(&began.elapsed().as_millis()), "{bytes}: {:?}", began.elapsed());
         }
     }
@@ -64,7 +80,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slices_that_come_late_are_spread_all_the_same() {
         let frames = stream::repeat([Bytes::new(), vec![0; 32_000].into()]).take(64).map(Ok);
-        let frames = paced(frames, 64, 32_000_000);
+        let frames = paced(frames, 64, 32_000_000, Turn::WHOLE);
         tokio::time::sleep(Duration::from_millis(200)).await;
         let began = Instant::now();
         assert_eq!(frames.count().await, 64);

@@ -84,6 +84,8 @@ impl FeedServer {
                     reach,
                     heartbeat,
                     pace_bytes_per_s: pace,
+                    place: (pace > 0 && settings.quickest_first)
+                        .then(|| self.0.turns.join(PublicKey(caller.key))),
                 };
                 let stream = streams::batches(source.clone(), from()?, range, manner);
                 self.limited(&caller, stream).await

@@ -8,14 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use rootbook_protocol::{BatchNumber, Digest, Encoded, Form, FrameKind, SliceRange};
 use rootbook_rpc::{Refusal, Role};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::accusations::Standing;
 use super::batches::{BatchSource, Lack, Reach};
-use super::pace::paced;
+use super::pace::{Turn, paced};
+use super::turns::Place;
 use crate::archive::{Held, Wanted};
 use crate::calls::joined;
 use crate::frames::{Extra, frame, head_frame};
@@ -36,6 +37,8 @@ pub(super) struct Manner {
     pub(super) reach: Reach,
     pub(super) heartbeat: Duration,
     pub(super) pace_bytes_per_s: u64,
+    /// An auditor's, if they take turns.
+    pub(super) place: Option<Place>,
 }
 
 struct Cursor {
@@ -139,11 +142,19 @@ impl Cursor {
         // A reader that is behind keeps its connection busy, and TCP then finds the pace itself.
         let is_newest = self.next > head.batch();
         let pace = if is_newest { pace_bytes_per_s } else { 0 };
-        Ok(ready(front).chain(slices(held, form, self.range, extra, pace)).boxed())
+        let turn = self.manner.place.as_ref().map_or(Turn::WHOLE, Place::turn);
+        let slices = slices(held, form, self.range, extra);
+        let slices = paced(slices, self.range.slices().count(), pace, turn);
+        Ok(ready(front).chain(slices.map_ok(ready).try_flatten()).boxed())
     }
 }
 
-fn slices(held: Arc<Held>, form: Form, range: SliceRange, extra: Extra, pace: u64) -> Chunks {
+fn slices(
+    held: Arc<Held>,
+    form: Form,
+    range: SliceRange,
+    extra: Extra,
+) -> impl Stream<Item = io::Result<[Bytes; 2]>> {
     let slice = move |slice| {
         let held = held.clone();
         async move {
@@ -157,8 +168,7 @@ fn slices(held: Arc<Held>, form: Form, range: SliceRange, extra: Extra, pace: u6
             io::Result::Ok(frame(FrameKind::Slice, plain))
         }
     };
-    let slices = stream::iter(range.slices()).map(slice).buffered(SLICES_AHEAD);
-    paced(slices, range.slices().count(), pace).map_ok(ready).try_flatten().boxed()
+    stream::iter(range.slices()).map(slice).buffered(SLICES_AHEAD)
 }
 
 /// The newest batch's number: now, whenever it changes, and as a heartbeat.

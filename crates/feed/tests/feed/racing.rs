@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rootbook_feed::*;
 use rootbook_io::MemoryDisk;
-use rootbook_protocol::{BatchNumber, Form, FrameKind};
+use rootbook_protocol::{BatchNumber, Cosignature, Form, FrameKind};
 use tokio::time::{Instant, sleep_until};
 
 use crate::following::expect_batches;
@@ -155,4 +155,39 @@ async fn a_follower_of_plain_slices_is_never_left_in_silence_for_long() {
     pass_seconds(3).await;
     let heartbeats = source.conduct.lock().sent_bytes / (FrameKind::PREFIX_BYTES + 8);
     assert!(heartbeats >= 15, "{heartbeats}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_auditors_that_cosign_soonest_get_a_batch_first_and_the_rest_hardly_later() {
+    let mut cluster = Cluster::new(1, 1);
+    let chain = Chain::sized(BatchNumber(2), 5, 20);
+    // A blind batch then takes 60 ms.
+    cluster.settings.server.pace_bytes_per_s = 32 * 20 * 64 * 1000 / 60;
+    let relay = cluster.feed_server("relay-1", &chain, GENESIS).await;
+    let mut auditors = [2, 3, 4, 5, 7, 8].map(|number| {
+        let client = cluster.client(&format!("auditor-{number}"), Sources::FeedServers);
+        (number, client.follow(chain.signed(BatchNumber(0)), Form::Blind, None))
+    });
+    pass_seconds(1).await;
+
+    let mut times = Vec::new();
+    for batch in [1, 2].map(BatchNumber) {
+        let began = Instant::now();
+        relay.kept.archive.append(chain.batch(batch)).await.unwrap();
+        let audit = async |(number, follower): &mut (u8, Follower)| {
+            let header = *follower.next().await.unwrap().header();
+            let took = began.elapsed().as_millis();
+            sleep_until(began + if [3, 7].contains(number) { 300 * MS } else { 100 * MS }).await;
+            let (slices, key) = (header.slicing.all(), auditor_key(*number));
+            let cosignature = Cosignature::new(&header, Form::Blind, slices, BatchNumber(0), &key);
+            relay.cosignature_store.add(vec![cosignature]).await.unwrap();
+            took
+        };
+        times = join_all(auditors.iter_mut().map(audit)).await;
+        sleep_until(began + 500 * MS).await;
+    }
+    let is_first = |took: &u128| *took <= 42;
+    let firsts = Vec::from_iter(times.iter().map(is_first));
+    assert_eq!(firsts, [true, false, true, true, false, true], "{times:?}");
+    assert!(times.iter().all(|&took| took <= 72), "{times:?}");
 }
