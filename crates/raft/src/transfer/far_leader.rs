@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rootbook_io::reached;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::slow_leader::is_much_slower;
+use super::until_a_root_is_out;
 use crate::MemberState;
 use crate::health::SubmitterRoundTrips;
 use crate::members::id_of;
@@ -26,8 +27,6 @@ const LEAST_SHARE: u32 = 10;
 const LOOK_EVERY: Duration = Duration::from_millis(530);
 /// Some follower must be nearer at this many looks in a row.
 const LOOKS: u32 = 10;
-/// If no root comes within this, any moment is as good as another.
-const WAIT_FOR_A_ROOT: Duration = Duration::from_secs(2);
 
 /// What a root would spend on its way to a majority and to the anchor, if this node led.
 fn onward(node: &Node) -> Option<Duration> {
@@ -100,7 +99,7 @@ pub async fn until_another_is_nearer(node: &Node) -> u64 {
         };
         looks = if nearest.is_some() { looks + 1 } else { 0 };
         let Some((gain, id)) = nearest.filter(|_| looks >= LOOKS) else { continue };
-        let _may_be_idle = timeout(WAIT_FOR_A_ROOT, node.distances.root_published.notified()).await;
+        until_a_root_is_out(node).await;
         if leads() && node.links.heard().get(&id).is_some_and(|report| report.status.may_lead) {
             let members = node.members();
             let to = members.named(id);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::MemberState;
 use crate::adapter::{Metrics, Raft};
@@ -21,6 +21,13 @@ use crate::rpc::messages::{MayLead, VoterStatus};
 /// How long a [hindered](crate::Consensus::set_hindered) node leaves an election to the others, and at
 /// the least keeps a lead that it has.
 pub const HINDERED_WAIT: Duration = Duration::from_millis(700);
+/// If no root comes within this, any moment is as good as another.
+const WAIT_FOR_A_ROOT: Duration = Duration::from_secs(2);
+
+/// A hand-over then has the most time before the next close.
+async fn until_a_root_is_out(node: &Node) {
+    let _may_be_idle = timeout(WAIT_FOR_A_ROOT, node.distances.root_published.notified()).await;
+}
 
 /// Offers the lead to the willing follower that has the most. False if this node still leads.
 pub async fn hand_over(node: &Node, raft: &Raft) -> bool {
