@@ -29,7 +29,7 @@ free_at = 0.0
 while True:
     wait_s = max(in_flight[0][0] - time.monotonic(), 0) if in_flight else None
     if select.select([tun], [], [], wait_s)[0]:
-        packet, now = os.read(tun, 2048), time.monotonic()
+        packet, now = os.read(tun, 65536), time.monotonic()
         if packet[0] >> 4 == 4 and free_at - now < QUEUE_S:
             free_at = max(free_at, now) + len(packet) / bytes_per_s
             # Swapping the two addresses leaves every checksum right.
