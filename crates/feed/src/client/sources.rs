@@ -5,9 +5,10 @@ use rootbook_rpc::{Member, Role, Roster};
 
 use super::nearness::Nearness;
 
-/// How many relays read the ledger nodes. All others read a relay, so the ledger sends no more
-/// however many there are.
-const LEDGER_FED: usize = 4;
+/// How many relays read each ledger node but the leader. All others read a relay, so the ledger sends
+/// no more however many there are.
+const FED_BY_EACH: usize = 2;
+const LEAST_LEDGER_FED: usize = 4;
 /// How many sources a follower compares, its own among them.
 const RIVALS: usize = 3;
 
@@ -47,7 +48,7 @@ impl Sources {
         let tiers = match self {
             Self::Ledgers | Self::LedgersForFollowers => vec![all(Role::Ledger)],
             Self::Upstream => {
-                let above = level_above(place);
+                let above = level_above(roster, place);
                 let relays = roster.with_role(Role::Relay).take(above.end).skip(above.start);
                 vec![relays.collect(), all(Role::Ledger)]
             }
@@ -81,7 +82,8 @@ impl Sources {
         leader: Option<&str>,
     ) -> Vec<String> {
         let level = |name: &String| {
-            roster.with_role(Role::Relay).position(|relay| relay.name == *name).map(level_above)
+            let place = roster.with_role(Role::Relay).position(|relay| relay.name == *name);
+            place.map(|place| level_above(roster, place))
         };
         let own_level = best.first().map(level);
         best.retain(|name| Some(level(name)) == own_level && Some(name.as_str()) != leader);
@@ -93,14 +95,19 @@ impl Sources {
 
     /// Whether `relay` reads the ledger nodes when all is well.
     pub(crate) fn is_ledger_fed(roster: &Roster, relay: &str) -> bool {
-        roster.with_role(Role::Relay).take(LEDGER_FED).any(|member| member.name == relay)
+        roster.with_role(Role::Relay).take(ledger_fed(roster)).any(|member| member.name == relay)
     }
+}
+
+fn ledger_fed(roster: &Roster) -> usize {
+    let followers = roster.with_role(Role::Ledger).count().saturating_sub(1);
+    LEAST_LEDGER_FED.max(FED_BY_EACH * followers)
 }
 
 /// The places of the relays that may feed the one at `place`. Each level is twice the one above, so
 /// a relay feeds two others at most.
-fn level_above(place: usize) -> std::ops::Range<usize> {
-    let (mut above, mut level) = (0..0, 0..LEDGER_FED);
+fn level_above(roster: &Roster, place: usize) -> std::ops::Range<usize> {
+    let (mut above, mut level) = (0..0, 0..ledger_fed(roster));
     while place >= level.end {
         (above, level) = (level.clone(), level.end..level.end + 2 * level.len());
     }
@@ -115,7 +122,11 @@ mod tests {
     use super::*;
 
     fn roster(relays: usize) -> Roster {
-        let roles = [(Role::Ledger, 3), (Role::Relay, relays), (Role::BlindAuditor, 100)];
+        roster_of(3, relays)
+    }
+
+    fn roster_of(ledgers: usize, relays: usize) -> Roster {
+        let roles = [(Role::Ledger, ledgers), (Role::Relay, relays), (Role::BlindAuditor, 100)];
         let named = roles.into_iter().flat_map(|(role, count)| {
             (1..=count).map(move |number| (role, format!("{}-{number}", role.kind())))
         });
@@ -167,6 +178,19 @@ mod tests {
         }
         assert_eq!([fed["ledger-1"], fed["ledger-3"]], [2, 2]);
         assert!(fed.values().all(|&count| count <= 2), "{fed:?}");
+    }
+
+    /// A fifth relay once read the first, whose link was already full of auditors' copies.
+    #[test]
+    fn five_ledger_nodes_feed_eight_relays() {
+        let roster = roster_of(5, 9);
+        let source = |number| {
+            let relay = format!("relay-{number}");
+            let nearness = Nearness::default();
+            Sources::Upstream.tiers(&roster, &relay, Some("ledger-2"), &nearness).concat().remove(0)
+        };
+        let sources = Vec::from_iter((1..=9).map(source)).join(" ").replace("ledger-", "");
+        assert_eq!(sources, "1 3 4 5 1 3 4 5 relay-1");
     }
 
     /// The last digits of the relays that an auditor tries, after some rounds of these round trips.
