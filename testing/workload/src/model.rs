@@ -36,7 +36,9 @@ impl Write {
 struct UndoLog {
     /// The oldest batch whose balances can still be worked out.
     oldest: u64,
-    /// One map for each batch after `oldest`.
+    /// The newest batch whose writes are all in.
+    newest: u64,
+    /// One map for each batch after `oldest`, and for one that is being added.
     replaced: VecDeque<FxHashMap<Slot, Write>>,
 }
 
@@ -65,8 +67,7 @@ impl BalanceModel {
     }
 
     pub fn newest_batch(&self) -> u64 {
-        let undo = self.undo.read();
-        undo.oldest + undo.replaced.len() as u64
+        self.undo.read().newest
     }
 
     /// The balance after the newest batch. Zero is absent.
@@ -78,7 +79,7 @@ impl BalanceModel {
     /// while the view is held.
     pub fn at(&self, batch: u64) -> Option<View<'_>> {
         let undo = self.undo.read();
-        let known = undo.oldest..=undo.oldest + undo.replaced.len() as u64;
+        let known = undo.oldest..=undo.newest;
         known.contains(&batch).then_some(View { model: self, undo, batch })
     }
 
@@ -91,12 +92,13 @@ impl BalanceModel {
         for &(slot, present) in outcomes {
             self.writes[slot as usize].store(Write::new(batch, present).0, Ordering::Release);
         }
+        self.undo.write().newest = batch;
     }
 
     /// Frees what only the batches before `batch` need.
     pub fn forget_before(&self, batch: u64) {
         let mut undo = self.undo.write();
-        let count = (batch.saturating_sub(undo.oldest) as usize).min(undo.replaced.len());
+        let count = batch.min(undo.newest).saturating_sub(undo.oldest) as usize;
         undo.oldest += count as u64;
         let _freed_after_unlocking: Vec<_> = undo.replaced.drain(..count).collect();
         drop(undo);
