@@ -273,6 +273,38 @@ async fn a_generator_of_proofs_alone_checks_them_against_the_batches_of_another(
     assert!(misled["wrong_answers"].to_string().contains("proves"), "{misled}");
 }
 
+/// It asked the servers for headers in turn, so its model stood still at a silent one, and the
+/// other's answers counted as failures.
+#[tokio::test]
+async fn a_generator_of_proofs_alone_follows_the_ledger_past_a_silent_server() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let init = "bench init c --json --entries 3000 --provers 2 --relays 1 --auditors 2";
+    report(rootbook(folder, init), 0);
+    let cluster = Cluster::open(&folder.join("c")).unwrap();
+    let mut nodes = Supervisor::start(Path::new(ROOTBOOK), &cluster).unwrap();
+    nodes.ready(Duration::from_secs(120)).await.unwrap();
+
+    let mut beside = Command::new(ROOTBOOK)
+        .args("bench cluster -c c --proofs-only --proof-rate 0 --changes 300".split(' '))
+        .args(["--seconds", "60"])
+        .current_dir(folder)
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut seconds = BufReader::new(beside.stderr.take().unwrap()).lines().map(Result::unwrap);
+    seconds.next().unwrap();
+    nodes.pause("prover-2").unwrap();
+    let load = "--seconds 2 --interval-ms 50 --changes 300 --proof-rate 0 --servers prover-1";
+    let submitted = report(rootbook(folder, &format!("bench cluster -c c --json {load}")), 0);
+    assert_eq!(submitted["batch"], 40);
+
+    let has_followed = seconds.any(|second| second.contains("batch 40 "));
+    beside.kill().unwrap();
+    beside.wait().unwrap();
+    assert!(has_followed);
+}
+
 #[tokio::test]
 async fn a_generator_of_proofs_alone_catches_a_short_window_while_another_server_is_down() {
     let folder = tempfile::tempdir().unwrap();

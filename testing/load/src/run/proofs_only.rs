@@ -17,12 +17,16 @@ use crate::recipe::Recipe;
 
 /// How many batches the model is ahead of the newest header, so that no answer waits for it.
 pub const MODEL_LEAD: u64 = 8;
-/// How long one proof server may keep us waiting for a header before we ask the next.
-const TURN: Duration = Duration::from_secs(1);
+/// How long a proof server is asked to wait for the next header.
+const WAIT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub fn start(shared: &Arc<Shared>, recipe: Recipe) {
-    tokio::spawn(shared.stop.clone().run_until_cancelled_owned(follow_headers(shared.clone())));
+    // All at once, or the model would stand still whenever it was a silent server's turn.
+    for server in &shared.servers {
+        let following = follow_headers(shared.clone(), server.clone());
+        tokio::spawn(shared.stop.clone().run_until_cancelled_owned(following));
+    }
     let shared = shared.clone();
     thread::spawn(move || {
         let model = &shared.oracle.model;
@@ -34,9 +38,9 @@ pub fn start(shared: &Arc<Shared>, recipe: Recipe) {
     });
 }
 
-async fn follow_headers(shared: Arc<Shared>) {
-    for server in shared.servers.iter().cycle() {
-        match observe_next(&shared, server).await {
+async fn follow_headers(shared: Arc<Shared>, server: ProofServer) {
+    loop {
+        match observe_next(&shared, &server).await {
             Ok(()) => {}
             Err(Failure::Wrong(what)) => return shared.record(|tally| tally.wrong(what)),
             Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
@@ -45,7 +49,7 @@ async fn follow_headers(shared: Arc<Shared>) {
 }
 
 async fn observe_next(shared: &Shared, server: &ProofServer) -> Result<(), Failure> {
-    let attested = match server.root(Some(shared.published() + 1), 0, TURN).await {
+    let attested = match server.root(Some(shared.published() + 1), 0, WAIT).await {
         Ok(next) => next,
         // We may have fallen out of its window.
         Err(_) => server.root(None, 0, Duration::ZERO).await?,
