@@ -116,6 +116,7 @@ paths:
           schema: {type: string}
         - $ref: "#/components/parameters/Seen"
         - $ref: "#/components/parameters/Time"
+        - $ref: "#/components/parameters/Flows"
         - $ref: "#/components/parameters/RoundTrips"
       requestBody:
         required: true
@@ -197,7 +198,7 @@ paths:
         nothing about earlier ones. With 200 comes the header `rootbook-next-ticket`, which lets the next
         upload start before its ticket is known, as `clients/README.md` says.
       security: [exchange: []]
-      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time", $ref: "#/components/parameters/AfterRows", $ref: "#/components/parameters/RoundTrips"]
+      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Time", $ref: "#/components/parameters/Flows", $ref: "#/components/parameters/AfterRows", $ref: "#/components/parameters/RoundTrips"]
       requestBody:
         required: true
         description: The request of `clients/README.md`.
@@ -743,6 +744,11 @@ components:
       in: header
       description: When you closed the batch, in milliseconds since 1970. By default, when it arrives.
       schema: {type: integer, minimum: 0}
+    Flows:
+      name: rootbook-flows
+      in: header
+      description: The batch's deposits less its withdrawals, as `BTC=1.5,ETH=-20`. The ledger's limits may demand them.
+      schema: {type: string}
     RoundTrips:
       name: rootbook-round-trips
       in: header

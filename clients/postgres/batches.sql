@@ -38,6 +38,13 @@ create table if not exists rootbook.changes (
     change numeric not null
 );
 
+-- Deposits less withdrawals, for the ledger's limits. Each is inserted by the transaction that changes the balance.
+create table if not exists rootbook.flows (
+    xact xid8 not null default pg_current_xact_id(),
+    asset text collate "C" not null check (asset ~ '^[A-Za-z0-9._-]{1,20}$'),
+    flow numeric not null check (abs(flow) < 3.4e20 and min_scale(flow) <= 18)
+);
+
 create table if not exists rootbook.settings (
     is_the_row boolean primary key default true check (is_the_row),
     -- The ledger's, which `follow` copies here.
@@ -128,6 +135,14 @@ create unique index if not exists batches_id_idx on rootbook.batches (id);
 -- A publication of all tables forbids deleting from one that has neither this nor a key.
 alter table rootbook.changes replica identity full;
 alter table rootbook.batches replica identity full;
+-- These wait for any open deposit, so an upgrade must not repeat them while it locks trades out.
+do $$
+begin
+    if to_regclass('rootbook.flows_xact_idx') is null then
+        create index flows_xact_idx on rootbook.flows (xact);
+        alter table rootbook.flows replica identity full;
+    end if;
+end $$;
 alter table rootbook.batches add column if not exists lacks_changes boolean not null default false;
 -- Whether its batch may be wrong, so that `follow` must not send it.
 alter table rootbook.changes add column if not exists is_stray boolean;
@@ -634,6 +649,7 @@ declare
     previous pg_snapshot := rootbook.snapshot(sent);
     batch record;
     batch_lines text;
+    flows jsonb;
     has_strays boolean;
 begin
     if rootbook.closed_ms(sent) <> sent_ms then
@@ -643,8 +659,14 @@ begin
     for batch in
         select id, snapshot::pg_snapshot, closed_at, lacks_changes from rootbook.batches where id > sent order by id limit 20
     loop
+        select jsonb_object_agg(asset, flow) into flows from (
+            select asset, trim_scale(sum(flow))::text as flow from rootbook.flows
+            where xact >= pg_snapshot_xmin(previous) and not pg_visible_in_snapshot(xact, previous)
+                and xact < pg_snapshot_xmax(batch.snapshot) and pg_visible_in_snapshot(xact, batch.snapshot)
+            group by asset
+        ) as sums;
         select concat_ws(E'\n', json_build_object('open', batch.id), string_agg(line::text, E'\n'),
-            json_build_object('close', batch.id, 'rows', count(*), 'closed_at', batch.closed_at), ''), bool_or(is_stray)
+            json_strip_nulls(json_build_object('close', batch.id, 'rows', count(*), 'closed_at', batch.closed_at, 'flows', flows)), ''), bool_or(is_stray)
         into batch_lines, has_strays
         from (
             select json_build_object('account', account, 'asset', asset, 'change', trim_scale(sum(change))::text) as line,
@@ -683,6 +705,7 @@ begin
     -- These go first, so that no batch is left with only some of its changes.
     perform set_config('enable_seqscan', 'off', true);
     delete from rootbook.batches where id < saved;
+    delete from rootbook.flows where xact < pg_snapshot_xmax(seen) and pg_visible_in_snapshot(xact, seen);
     loop
         -- A procedure that commits can have no `set` clause. A sort would read all that is left, at every step.
         perform set_config(name, 'off', true) from unnest('{enable_seqscan, enable_sort, jit}'::text[]) as name;

@@ -3,6 +3,7 @@
 use std::io;
 
 use rootbook_protocol::{AmountError, AssetListError, BatchId, NameError};
+use rootbook_submit::BadFlows;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -190,7 +191,7 @@ pub enum Cause {
     #[error("this line has no end within 1 MiB; end each with a line feed")]
     EndlessLine,
     #[error(
-        r#"expected {{"open": ID}}, a row with a `balance` or a `change`, or {{"close": ID, "rows": N}} with no other key but `closed_at`"#
+        r#"expected {{"open": ID}}, a row with a `balance` or a `change`, or {{"close": ID, "rows": N}} with no other key but `closed_at` and `flows`"#
     )]
     NotRowOrMark,
     #[error(r#"no batch is open; begin each with {{"open": ID}}"#)]
@@ -205,6 +206,16 @@ pub enum Cause {
         "`closed_at` must be a string with a date, a time and a zone, such as 2027-01-01T00:00:00Z"
     )]
     NotATime,
+    #[error(r#"`flows` must give each asset's amount as a string, as in {{"BTC": "-1.5"}}"#)]
+    NotFlows,
+    #[error(transparent)]
+    Flows(BadFlows),
+    #[error("the header must come first, and be `{}`, with no other column", .0.join(","))]
+    OtherHeader(&'static [&'static str]),
+    #[error("this row has a cell that the header does not name; quote an amount that has a comma")]
+    UnnamedCell,
+    #[error("the file is larger than {most_mib} MiB")]
+    LargeTable { most_mib: usize },
 }
 
 /// What a spare column may be.

@@ -24,8 +24,8 @@ pub use issuer::Issuer;
 pub use open::OpenBatch;
 pub use rootbook_client::submit::api::Position;
 pub use rootbook_client::submit::{
-    Batch, Dated, Kind, LastNote, Malformed, Note, Outcome, Reason, Row, Rows, SavedNote,
-    Shortfall, Shortfalls, Sign,
+    BadFlows, Batch, Dated, Flow, Flows, Kind, LastNote, Malformed, Note, Outcome, Reason, Row,
+    Rows, SavedNote, Shortfall, Shortfalls, Sign,
 };
 pub use rootbook_protocol::{Account, Amount, Asset, Credential};
 pub use rows::{Balances, Changes};

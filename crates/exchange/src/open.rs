@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use rootbook_client::submit::{
-    self, CloseTime, Kind, Malformed, Note, Outcome, Row, Shortfalls, Sign,
+    self, CloseTime, Flows, Kind, Malformed, Note, Outcome, Row, Shortfalls, Sign,
 };
 use rootbook_protocol::{Account, Amount, Asset, BatchId};
 use tokio::time::Instant;
@@ -77,6 +77,11 @@ impl<K> OpenBatch<K> {
     /// Has `note` saved with the batch, for [`Exchange::last_note`] to give back.
     pub fn set_note(&mut self, note: Note) {
         self.batch.set_note(note);
+    }
+
+    /// States the batch's deposits less its withdrawals, in place of any that were set before.
+    pub fn set_flows(&mut self, flows: Flows) {
+        self.batch.set_flows(flows);
     }
 
     /// Keep this past the close, to learn every entry that the batch overdraws.

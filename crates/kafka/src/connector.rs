@@ -235,7 +235,17 @@ impl Maker<'_> {
         let is_on_time = room == Room::Left && closes_at.elapsed() < PERIOD / 2;
         *closes_at = if is_on_time { *closes_at } else { Instant::now() } + PERIOD;
         self.shared.cutter.lock().close(most_rows, |row| push(&mut batch, row));
+        let refilled = |cutter: &Cutter| {
+            let mut batch = open();
+            cutter.rows().for_each(|row| push(&mut batch, row));
+            batch
+        };
         loop {
+            let Some(flows) = self.shared.cutter.lock().flows() else {
+                batch = refilled(&self.shared.cutter.lock());
+                continue;
+            };
+            batch.set_flows(flows);
             let (cut, note) = self.shared.cutter.lock().cut()?;
             batch.set_note(note);
             let shortfalls = batch.shortfalls();
@@ -264,8 +274,7 @@ impl Maker<'_> {
                 }
                 Outcome::Rejected(_) | Outcome::Unknown { .. } => return Ok(None),
             }
-            batch = open();
-            cutter.rows().for_each(|row| push(&mut batch, row));
+            batch = refilled(&cutter);
         }
     }
 

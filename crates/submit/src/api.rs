@@ -25,6 +25,8 @@ pub const SEEN_HEADER: &str = "rootbook-seen";
 pub const TIME_HEADER: &str = "rootbook-time";
 /// An HTTP header on a submit: the digest of the rows of the batch that it must follow, in hex.
 pub const AFTER_ROWS_HEADER: &str = "rootbook-after-rows";
+/// An HTTP header on a submit that has no frames, with its [`Flows`](crate::Flows).
+pub const FLOWS_HEADER: &str = "rootbook-flows";
 /// An HTTP header on a submit, with its sender's [`RoundTrips`].
 pub const ROUND_TRIPS_HEADER: &str = "rootbook-round-trips";
 /// The exchange's wall time as it sends a batch, in milliseconds. Only traces use it.

@@ -1,21 +1,25 @@
 //! The body of `POST /v1/batches`, as `clients/README.md` gives it: an open, rows, and a close.
 
+use std::borrow::Cow;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use rootbook_protocol::BatchId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Encoding, Kind, Malformed, Note, RowsChunk};
+use crate::{Encoding, Flows, Kind, Malformed, Note, RowsChunk};
 
 const VERSION: u8 = 1;
 const OPEN: u8 = b'O';
 const ROWS: u8 = b'R';
 const NOTE: u8 = b'N';
+const FLOWS: u8 = b'F';
 const CLOSE: u8 = b'C';
 const ABORT: u8 = b'A';
 const KEEP_ALIVE: u8 = b'K';
 /// What a frame of rows takes besides its chunk's bytes.
 pub const ROWS_HEAD_BYTES: usize = 1 + 4 + 4 + 1 + 4 + 32 + 4;
-const NOTE_HEAD_BYTES: usize = 1 + 4 + 4 + 4;
+/// Of a note, and of flows.
+const TEXT_HEAD_BYTES: usize = 1 + 4 + 4 + 4;
 const MAX_CHUNK_BYTES: usize = 1 << 20;
 
 /// Drawn at random for each submit, and the same on all of its attempts.
@@ -68,6 +72,8 @@ pub enum Frame {
     Rows(RowsChunk),
     /// For the close that follows.
     Note(Note),
+    /// Likewise.
+    Flows(Flows),
     Close(Close),
     Abort,
     /// Keeps a request from timing out while there are no rows to send.
@@ -83,6 +89,12 @@ impl Frame {
 
     pub fn encode_into(&self, out: &mut Vec<u8>) {
         let start = out.len();
+        let body = match self {
+            Self::Rows(chunk) => Cow::from(&chunk.bytes[..]),
+            Self::Note(note) => note.as_bytes().into(),
+            Self::Flows(flows) => flows.to_string().into_bytes().into(),
+            Self::Open(_) | Self::Close(_) | Self::Abort | Self::KeepAlive => Cow::default(),
+        };
         match self {
             Self::Open(Open { id, term, kind, submit }) => {
                 out.put_slice(&[OPEN, VERSION]);
@@ -100,11 +112,8 @@ impl Frame {
                 out.put_u32(chunk.bytes.len() as u32);
                 out.put_slice(&chunk.checksum);
             }
-            Self::Note(note) => {
-                out.put_u8(NOTE);
-                out.put_u32(note.as_bytes().len() as u32);
-                out.put_u32(crc32fast::hash(note.as_bytes()));
-            }
+            Self::Note(_) => put_text_head(out, NOTE, &body),
+            Self::Flows(_) => put_text_head(out, FLOWS, &body),
             Self::Close(close) => {
                 out.put_u8(CLOSE);
                 out.put_u64(close.ticket);
@@ -119,11 +128,7 @@ impl Frame {
             Self::KeepAlive => out.put_u8(KEEP_ALIVE),
         }
         out.put_u32(crc32fast::hash(&out[start..]));
-        match self {
-            Self::Rows(chunk) => out.put_slice(&chunk.bytes),
-            Self::Note(note) => out.put_slice(note.as_bytes()),
-            Self::Open(_) | Self::Close(_) | Self::Abort | Self::KeepAlive => {}
-        }
+        out.put_slice(&body);
     }
 
     /// Takes a frame off the front, without copying its rows. `None` if it is not all there.
@@ -162,15 +167,11 @@ impl Frame {
                     bytes: frame.slice(4..),
                 })
             }
-            NOTE => {
-                let _length = frame.get_u32();
-                let checksum = frame.get_u32();
-                // A copy, since it outlives the buffer that the rows came in.
-                let bytes = frame[4..].to_vec();
-                if crc32fast::hash(&bytes) != checksum {
-                    return Err(Malformed::Checksum);
-                }
-                Self::Note(Note::new(bytes).map_err(|_| Malformed::Format)?)
+            // A copy, since it outlives the buffer that the rows came in.
+            NOTE => Self::Note(Note::new(text(frame)?.to_vec()).map_err(|_| Malformed::Format)?),
+            FLOWS => {
+                let flows = str::from_utf8(text(frame)?).ok().and_then(|text| text.parse().ok());
+                Self::Flows(flows.ok_or(Malformed::Format)?)
             }
             CLOSE => Self::Close(Close {
                 ticket: frame.get_u64(),
@@ -195,7 +196,7 @@ fn length(bytes: &[u8]) -> Result<Option<usize>, Malformed> {
         None => return Ok(None),
         Some(&OPEN) => 1 + 1 + 8 + 8 + 1 + 16 + 4,
         Some(&ROWS) => ROWS_HEAD_BYTES,
-        Some(&NOTE) => NOTE_HEAD_BYTES,
+        Some(&(NOTE | FLOWS)) => TEXT_HEAD_BYTES,
         Some(&CLOSE) => 1 + 8 + 4 + 32 + 9 + 17 + 33 + 4,
         Some(&(ABORT | KEEP_ALIVE)) => 1 + 4,
         Some(_) => return Err(Malformed::Format),
@@ -207,10 +208,24 @@ fn length(bytes: &[u8]) -> Result<Option<usize>, Malformed> {
     }
     let body_bytes = match head[0] {
         ROWS => (&head[10..]).get_u32(),
-        NOTE => (&head[1..]).get_u32(),
+        NOTE | FLOWS => (&head[1..]).get_u32(),
         _ => 0,
     };
     Ok(Some(head_bytes + body_bytes as usize))
+}
+
+fn put_text_head(out: &mut Vec<u8>, kind: u8, body: &[u8]) {
+    out.put_u8(kind);
+    out.put_u32(body.len() as u32);
+    out.put_u32(crc32fast::hash(body));
+}
+
+/// The body of a note or of flows.
+fn text(frame: &mut Bytes) -> Result<&[u8], Malformed> {
+    let _length = frame.get_u32();
+    let checksum = frame.get_u32();
+    let body = &frame[4..];
+    (crc32fast::hash(body) == checksum).then_some(body).ok_or(Malformed::Checksum)
 }
 
 fn put_optional<const N: usize>(out: &mut Vec<u8>, value: Option<[u8; N]>) {
@@ -280,7 +295,8 @@ mod tests {
             after_rows: None,
         };
         let note = Frame::Note(Note::new("offsets").unwrap());
-        let ends = [Frame::KeepAlive, note, Frame::Close(close), Frame::Abort];
+        let flows = Frame::Flows("BTC=-1.5,ETH=2".parse().unwrap());
+        let ends = [Frame::KeepAlive, note, flows, Frame::Close(close), Frame::Abort];
         [Frame::Open(open)]
             .into_iter()
             .chain(rows.to_chunks().map(Frame::Rows))

@@ -6,6 +6,7 @@
 
 pub mod api;
 mod chunk;
+mod flows;
 pub mod frames;
 mod note;
 mod packed;
@@ -17,6 +18,7 @@ mod rows;
 mod shortfall;
 
 pub use chunk::{ChunkBuilder, ChunkTable, Encoding, PlainChunk, RowsChunk};
+pub use flows::{BadFlows, Flow, Flows};
 pub use note::{LastNote, Note, NoteTooLong, SavedNote};
 pub use reason::Reason;
 pub use row::{Kind, Malformed, Row, Sign};

@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 pub use crate::frames::After;
 use crate::frames::Close;
 use crate::plain::MAX_ROW_BYTES;
-use crate::{ChunkBuilder, Kind, Malformed, PlainChunk, Rows, RowsChunk};
+use crate::{ChunkBuilder, Flows, Kind, Malformed, PlainChunk, Rows, RowsChunk};
 
 const MAGIC: &[u8; 4] = b"RBRQ";
 const VERSION: u8 = 1;
@@ -90,7 +90,8 @@ impl Rows {
         let table = take(table_end(count))?;
         let chunks = labels(count, &table).map(|label| Ok(label.on(take(label.length)?)));
         let chunks = chunks.collect::<Result<_, _>>()?;
-        if encoded.is_empty() { Ok(Self { kind, chunks }) } else { Err(Malformed::Format) }
+        let flows = Flows::default();
+        if encoded.is_empty() { Ok(Self { kind, chunks, flows }) } else { Err(Malformed::Format) }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{ChunkBuilder, ChunkTable, Kind, Malformed, PlainChunk, Row, RowsChunk};
+use crate::{ChunkBuilder, ChunkTable, Flows, Kind, Malformed, PlainChunk, Row, RowsChunk};
 
 pub struct RowsBuilder {
     kind: Kind,
@@ -32,7 +32,7 @@ impl RowsBuilder {
         if self.filling.count() > 0 {
             self.full.push(self.filling.take());
         }
-        Rows { kind: self.kind, chunks: self.full.into() }
+        Rows { kind: self.kind, chunks: self.full.into(), flows: Flows::default() }
     }
 }
 
@@ -42,11 +42,22 @@ pub struct Rows {
     pub(crate) kind: Kind,
     /// All but the last are full.
     pub(crate) chunks: Arc<[PlainChunk]>,
+    pub(crate) flows: Flows,
 }
 
 impl Rows {
     pub fn kind(&self) -> Kind {
         self.kind
+    }
+
+    /// States the batch's deposits less its withdrawals, which the ledger's limits may demand.
+    #[must_use]
+    pub fn with_flows(self, flows: Flows) -> Self {
+        Self { flows, ..self }
+    }
+
+    pub fn flows(&self) -> &Flows {
+        &self.flows
     }
 
     pub fn plain_chunks(&self) -> &[PlainChunk] {

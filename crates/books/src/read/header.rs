@@ -9,8 +9,8 @@ use super::spare;
 use super::table::Table;
 use crate::{Cause, Error};
 
-const SEPARATORS: [u8; 4] = *b",;\t|";
-const MOST_TITLE_LINES: u64 = 100;
+pub(super) const SEPARATORS: [u8; 4] = *b",;\t|";
+pub(super) const MOST_TITLE_LINES: u64 = 100;
 /// Columns that show each list which `reconcile`, `key`, `link` and `statement` write.
 const COLUMNS_OF_OUR_LISTS: [&[&str]; 5] =
     [&["difference"], &["proof_key"], &["link"], &["file", "changes"], &["line", "batch"]];

@@ -4,6 +4,7 @@
 
 mod account;
 mod blocks;
+mod by_asset;
 mod cells;
 mod columns;
 mod foreign;
@@ -27,10 +28,11 @@ use rootbook_submit::{Kind, Row};
 
 use crate::{Cause, Error};
 pub(crate) use blocks::{Block, Blocks};
+pub(crate) use by_asset::AssetTable;
 pub use columns::Columns;
 use header::Header;
 pub use number::DecimalMark;
-use number::Notation;
+pub(crate) use number::Notation;
 pub use one_row::read_json_row;
 use row::{BYTE_ORDER_MARK, RawRow};
 pub(crate) use row::{Wanted, amount_column};

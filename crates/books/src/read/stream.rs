@@ -5,14 +5,15 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use memchr::{memchr, memrchr};
 use rootbook_protocol::BatchId;
-use rootbook_submit::{Kind, Row};
+use rootbook_submit::{Flows, Kind, Row};
 use serde::Deserialize;
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::blocks::BLOCK_BYTES;
 use super::number::Notation;
 use super::{BYTE_ORDER_MARK, Columns, Wanted, json_lines};
-use crate::{Cause, Error, RowLines};
+use crate::{Cause, Error, RowLines, read_json_flows};
 
 /// A line that is not a row.
 pub enum Mark {
@@ -22,6 +23,7 @@ pub enum Mark {
     /// Its count of rows was right.
     Close {
         closed_at: Option<SystemTime>,
+        flows: Flows,
         lines: RowLines,
     },
 }
@@ -52,6 +54,7 @@ struct Fields {
     close: Option<Value>,
     rows: Option<Value>,
     closed_at: Option<Value>,
+    flows: Option<Box<RawValue>>,
 }
 
 impl StreamReader {
@@ -130,7 +133,7 @@ fn read_line(
 
 fn read_mark(open: &mut Option<Open>, text: &str) -> Result<Mark, Cause> {
     match serde_json::from_str(text).map_err(|_| Cause::NotRowOrMark)? {
-        Fields { open: Some(id), close: None, rows: None, closed_at: None } => {
+        Fields { open: Some(id), close: None, rows: None, closed_at: None, flows: None } => {
             if let Some(earlier) = open {
                 return Err(Cause::StillOpen { id: earlier.id });
             }
@@ -138,7 +141,7 @@ fn read_mark(open: &mut Option<Open>, text: &str) -> Result<Mark, Cause> {
             *open = Some(Open { id, kind: None, lines: RowLines::default() });
             Ok(Mark::Open { id })
         }
-        Fields { open: None, close: Some(id), rows, closed_at } => {
+        Fields { open: None, close: Some(id), rows, closed_at, flows } => {
             let batch = open.as_mut().ok_or(Cause::NothingOpen)?;
             let stated = whole_number("rows", &rows.ok_or(Cause::MissingValue("rows"))?)?;
             if BatchId(whole_number("close", &id)?) != batch.id {
@@ -148,9 +151,10 @@ fn read_mark(open: &mut Option<Open>, text: &str) -> Result<Mark, Cause> {
             }
             let closed_at =
                 closed_at.map(|value| time(value).ok_or(Cause::NotATime)).transpose()?;
+            let flows = flows.map_or(Ok(Flows::default()), |it| read_json_flows(it.get()))?;
             let lines = mem::take(&mut batch.lines);
             *open = None;
-            Ok(Mark::Close { closed_at, lines })
+            Ok(Mark::Close { closed_at, flows, lines })
         }
         _ => Err(Cause::NotRowOrMark),
     }

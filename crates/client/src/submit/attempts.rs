@@ -361,6 +361,9 @@ impl Submit {
         if let Some(note) = self.outbox.note() {
             body.put(Frame::Note(note));
         }
+        if let Some(flows) = Some(self.outbox.flows()).filter(|flows| !flows.is_empty()) {
+            body.put(Frame::Flows(flows));
+        }
         body.put(Frame::Close(Close { ticket, rows, digest, closed_ms, after, after_rows }));
         drop(body);
         pending().await

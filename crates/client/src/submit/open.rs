@@ -12,7 +12,7 @@ use super::batch::unix_ms;
 use super::outbox::Outbox;
 use super::overtime::Sending;
 use super::pipeline::Untaken;
-use super::{CloseTime, Malformed, Note, Outcome, Row, Shortfalls};
+use super::{CloseTime, Flows, Malformed, Note, Outcome, Row, Shortfalls};
 
 /// A batch that takes rows until it is closed. One that is dropped unclosed is never saved.
 #[must_use]
@@ -35,6 +35,11 @@ impl OpenBatch {
     /// Has `note` saved with the batch, in place of any that was set before.
     pub fn set_note(&mut self, note: Note) {
         self.outbox.set_note(note);
+    }
+
+    /// States the batch's deposits less its withdrawals, in place of any that were set before.
+    pub fn set_flows(&mut self, flows: Flows) {
+        self.outbox.set_flows(flows);
     }
 
     /// Keep this past the close, to learn every entry that the batch overdraws.

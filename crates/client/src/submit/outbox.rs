@@ -14,8 +14,8 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    ChunkBuilder, ChunkTable, CloseTime, Kind, Malformed, Note, PlainChunk, Row, Rows, RowsChunk,
-    Shortfalls,
+    ChunkBuilder, ChunkTable, CloseTime, Flows, Kind, Malformed, Note, PlainChunk, Row, Rows,
+    RowsChunk, Shortfalls,
 };
 
 /// Few enough that the first chunk's sending does not queue behind the packing of the rest.
@@ -38,12 +38,20 @@ struct Unsent {
     count: u32,
     close_time: Option<CloseTime>,
     note: Option<Note>,
+    flows: Flows,
 }
 
 impl Outbox {
     pub fn new(kind: Kind) -> Self {
         let (full, filling) = (VecDeque::new(), ChunkBuilder::new(kind));
-        let rows = Mutex::new(Unsent { full, filling, count: 0, close_time: None, note: None });
+        let rows = Mutex::new(Unsent {
+            full,
+            filling,
+            count: 0,
+            close_time: None,
+            note: None,
+            flows: Flows::default(),
+        });
         let (closed, dated) = Default::default();
         Self {
             kind,
@@ -60,6 +68,7 @@ impl Outbox {
         let mut outbox = Self::new(rows.kind());
         let unsent = outbox.rows.get_mut();
         (unsent.full, unsent.count) = (rows.plain_chunks().iter().cloned().collect(), rows.count());
+        unsent.flows = rows.flows().clone();
         outbox
     }
 
@@ -89,6 +98,14 @@ impl Outbox {
 
     pub fn note(&self) -> Option<Note> {
         self.rows.lock().note.clone()
+    }
+
+    pub fn set_flows(&self, flows: Flows) {
+        self.rows.lock().flows = flows;
+    }
+
+    pub fn flows(&self) -> Flows {
+        self.rows.lock().flows.clone()
     }
 
     /// Waits for the close.

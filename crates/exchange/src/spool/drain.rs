@@ -18,7 +18,7 @@ use rootbook_protocol::{BatchNumber, Root};
 use rootbook_rpc::newest::newest;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::folder::Stamp;
+use super::folder::{Stamp, Stated};
 use super::times::{Boot, Present, Times};
 use super::trim::Trimmer;
 use super::unstored::Unstored;
@@ -368,10 +368,11 @@ impl Run<'_> {
         let later = Vec::from_iter(later.into_iter().map(|name| (seen(&name), name)));
         let seen = seen(name);
         let started = platform.blocking(move || {
-            let (contents, times) = spool.read(&file)?;
+            let (contents, Stated { times, flows }) = spool.read(&file)?;
             // One that cannot be read only sets no limit here. It stops the spool in its turn.
             let times_of = |(seen, name): (_, Name)| {
-                let times = later_times.remove(&name).or_else(|| spool.times(&name).ok())?;
+                let times =
+                    later_times.remove(&name).or_else(|| Some(spool.stated(&name).ok()?.times))?;
                 Some((name, times.seen_at(seen, present.boot)))
             };
             let later_times = BTreeMap::from_iter(later.into_iter().filter_map(times_of));
@@ -379,14 +380,15 @@ impl Run<'_> {
             let close_time = times.seen_at(seen, present.boot).close_time(&followers, present);
             let input = Input::from_stream(Cursor::new(contents)).with_decimal_mark(mark);
             let reader = BatchReader::start(input).map_err(|fault| faulty(file, fault))?;
-            Ok((reader, close_time, later_times))
+            Ok((reader, close_time, flows, later_times))
         });
-        let (reader, close_time, later_times) = match started.await? {
+        let (reader, close_time, flows, later_times) = match started.await? {
             Ok(started) => started,
             Err(stop) => return Ok(Err(stop)),
         };
         self.later_times = later_times;
         let mut batch = self.exchange.open_batch(name.id, Some(name.after), reader.kind());
+        batch.set_flows(flows);
         let read = platform.blocking(move || {
             let lines =
                 reader.read(max_rows, |row| batch.push(row).expect("the reader has checked it"));

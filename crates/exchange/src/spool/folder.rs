@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_books::Source;
 use rootbook_client::folder::draft_file;
-use rootbook_client::submit::CloseTime;
+use rootbook_client::submit::{CloseTime, Flows};
 use rootbook_io::{SystemClock, inherit_owner};
 use rustix::fs::{Mode, OFlags};
 use sha2::{Digest, Sha256};
@@ -29,8 +29,10 @@ pub(super) const FOLDER_MODE: u32 = 0o770;
 const SET_GROUP: u32 = 0o2000;
 /// A million of the longest rows take a fifth of this.
 pub const MOST_BATCH_MIB: u64 = 1024;
-/// Room for a digest, a path and two times.
-const MOST_CHECKSUM_BYTES: u64 = 8192;
+/// Room for a digest, a path, two times and the flows.
+const MOST_CHECKSUM_BYTES: u64 = 8192 + Flows::MAX_BYTES as u64;
+/// Begins a line of a checksum's file.
+const FLOWS: &str = "# flows";
 const WRITER_PATIENCE: Duration = Duration::from_secs(10);
 
 type Checksum = [u8; 32];
@@ -54,6 +56,12 @@ pub struct Adding {
     pub closed_ms: Option<u64>,
     /// The time now, for a caller that has a clock of its own.
     pub now_ms: Option<u64>,
+}
+
+/// What a checksum's file says of its batch.
+pub(super) struct Stated {
+    pub times: Times,
+    pub flows: Flows,
 }
 
 /// A file's bytes, and when it was last written.
@@ -104,10 +112,22 @@ impl Spool {
         adding: Adding,
         got: CloseTime,
     ) -> Result<()> {
+        self.add_with_flows(name, contents, None, adding, got)
+    }
+
+    /// A batch that is repeated or replaced keeps its flows, unless there are new `flows`.
+    pub fn add_with_flows(
+        &self,
+        name: &Name,
+        contents: &[u8],
+        flows: Option<&Flows>,
+        adding: Adding,
+        got: CloseTime,
+    ) -> Result<()> {
         let spooled = adding.now_ms.map_or(got, CloseTime::Observed);
         let fresh = Times::of_new(spooled, adding.closed_ms, &SystemClock);
         let deadline = Instant::now() + WRITER_PATIENCE;
-        while !self.add_unless_overtaken(name, contents, adding, fresh)? {
+        while !self.add_unless_overtaken(name, contents, flows, adding, fresh)? {
             ensure!(
                 Instant::now() < deadline,
                 "another process is adding {name}, and may be paused"
@@ -121,6 +141,7 @@ impl Spool {
         &self,
         name: &Name,
         contents: &[u8],
+        flows: Option<&Flows>,
         adding: Adding,
         fresh: Times,
     ) -> Result<bool> {
@@ -128,17 +149,25 @@ impl Spool {
         let mut namesakes = BTreeSet::new();
         let earlier = if adding.replace {
             namesakes = self.batches_with(name.id)?;
-            namesakes.iter().find_map(|other| self.times(other).ok())
+            namesakes.iter().find_map(|other| self.stated(other).ok())
         } else {
             match self.read(name) {
-                Ok((spooled, times)) if spooled == contents => Some(times),
+                Ok((spooled, stated)) if spooled == contents => {
+                    let is_same = flows.is_none_or(|flows| *flows == stated.flows);
+                    ensure!(is_same, "{name} has been spooled already, with other flows");
+                    Some(stated)
+                }
                 Ok(_) => bail!("{name} has been spooled already, with other contents"),
-                Err(Stop::Unfinished { .. }) => self.times(name).ok(),
+                Err(Stop::Unfinished { .. }) => self.stated(name).ok(),
                 Err(stop) => return Err(stop.into()),
             }
         };
-        let times = earlier.filter(|_| adding.closed_ms.is_none()).unwrap_or(fresh);
-        if !self.write_batch(name, stamp, contents, times)? {
+        let kept_times = earlier.as_ref().filter(|_| adding.closed_ms.is_none());
+        let stated = Stated {
+            times: kept_times.map_or(fresh, |it| it.times),
+            flows: flows.cloned().or(earlier.map(|it| it.flows)).unwrap_or_default(),
+        };
+        if !self.write_batch(name, stamp, contents, stated)? {
             return Ok(false);
         }
         namesakes.remove(name);
@@ -160,10 +189,11 @@ impl Spool {
         name: &Name,
         stamp: Stamp,
         contents: &[u8],
-        times: Times,
+        Stated { times, flows }: Stated,
     ) -> Result<bool> {
         let digest = hex::encode(Sha256::digest(contents));
-        let checksum = format!("{digest}  {name}\n{}", times.encode());
+        let flows = if flows.is_empty() { String::new() } else { format!("{FLOWS} {flows}\n") };
+        let checksum = format!("{digest}  {name}\n{}{flows}", times.encode());
         let [file, checksum_file] = name.files().map(|file| self.0.join(file));
         let write = || -> io::Result<bool> {
             let drafts = (self.draft(contents)?, self.draft(checksum.as_bytes())?);
@@ -260,9 +290,9 @@ impl Spool {
     }
 
     /// The bytes of a batch, only if they are the very ones that its checksum is of.
-    pub(super) fn read(&self, name: &Name) -> Result<(Vec<u8>, Times), Stop> {
+    pub(super) fn read(&self, name: &Name) -> Result<(Vec<u8>, Stated), Stop> {
         let unfinished = |why| Stop::Unfinished { file: name.clone(), why };
-        let (checksum, times) = self.checksum(name)?;
+        let (checksum, stated) = self.checksum(name)?;
         let contents = self.read_file(name, &name.to_string(), (MOST_BATCH_MIB << 20) + 1)?;
         let contents = contents.ok_or_else(|| unfinished("only its .sha256 file is there"))?.bytes;
         if contents.len() as u64 > MOST_BATCH_MIB << 20 {
@@ -274,14 +304,14 @@ impl Spool {
                 "it does not match its .sha256 file; after a change, renew that",
             ));
         }
-        Ok((contents, times))
+        Ok((contents, stated))
     }
 
-    pub(super) fn times(&self, name: &Name) -> Result<Times, Stop> {
-        self.checksum(name).map(|(_, times)| times)
+    pub(super) fn stated(&self, name: &Name) -> Result<Stated, Stop> {
+        self.checksum(name).map(|(_, stated)| stated)
     }
 
-    fn checksum(&self, name: &Name) -> Result<(Checksum, Times), Stop> {
+    fn checksum(&self, name: &Name) -> Result<(Checksum, Stated), Stop> {
         let unfinished = |why| Stop::Unfinished { file: name.clone(), why };
         let [_, file] = name.files();
         let text = self.read_file(name, &file, MOST_CHECKSUM_BYTES)?;
@@ -292,11 +322,15 @@ impl Spool {
         let checksum = words.find_map(|word| hex::FromHex::from_hex(word).ok());
         let checksum =
             checksum.ok_or_else(|| unfinished("its .sha256 file does not hold 64 hex digits"))?;
-        let times =
-            Times::decode(&String::from_utf8_lossy(&bytes), written_ms).ok_or_else(|| {
-                unfinished("its .sha256 file has a time that is not like 2027-01-01T00:00:00Z")
-            })?;
-        Ok((checksum, times))
+        let text = String::from_utf8_lossy(&bytes);
+        let lines = text.lines().filter_map(|line| line.strip_prefix(FLOWS));
+        let flows = Vec::from_iter(lines).join(",").parse().map_err(|_| {
+            unfinished("its .sha256 file has flows that are not like BTC=1.5,ETH=-20")
+        })?;
+        let times = Times::decode(&text, written_ms).ok_or_else(|| {
+            unfinished("its .sha256 file has a time that is not like 2027-01-01T00:00:00Z")
+        })?;
+        Ok((checksum, Stated { times, flows }))
     }
 
     /// Also looks wherever a file goes as it is put away, since a crash can come between the moves.

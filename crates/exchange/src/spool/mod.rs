@@ -11,7 +11,7 @@
 //! ```
 //!
 //! The names make a chain, which the ledger itself enforces, so a missing file cannot be skipped.
-//! The checksum says that a file is whole, and may say when its batch closed.
+//! The checksum says that a file is whole, and may say when its batch closed, and its flows.
 //! The submitter keeps no position: a file that is still in
 //! the folder is sent, and the ledger applies an id only once.
 

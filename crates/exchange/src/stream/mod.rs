@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_books::{Columns, Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
-use rootbook_client::submit::{CloseTime, Kind, Outcome};
+use rootbook_client::submit::{CloseTime, Flows, Kind, Outcome};
 use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -248,8 +248,8 @@ impl Pipeline {
                     self.filling = Some(Filling { id: id.0, after, began, batch: None });
                     self.highest_id = after.max(id.0);
                 }
-                Ok(Some(Mark::Close { closed_at, lines })) => {
-                    self.close(closed_at.map_or(self.read.1, CloseTime::stated), lines);
+                Ok(Some(Mark::Close { closed_at, flows, lines })) => {
+                    self.close(closed_at.map_or(self.read.1, CloseTime::stated), flows, lines);
                 }
                 Ok(None) if !self.has_input_ended => return Parsed::All,
                 Ok(None) => return Parsed::End(self.give_up(None)),
@@ -267,10 +267,10 @@ impl Pipeline {
         self.closed.len() < if goes_alone { 1 } else { PIPELINE_DEPTH }
     }
 
-    fn close(&mut self, time: CloseTime, lines: RowLines) {
+    fn close(&mut self, time: CloseTime, flows: Flows, lines: RowLines) {
         let mut filling = self.filling.take().expect("a close comes only after an open");
         let (id, is_out_of_order) = (filling.id, filling.is_out_of_order());
-        filling.open(&self.exchange, Kind::Changes);
+        filling.open(&self.exchange, Kind::Changes).set_flows(flows);
         let outcome = filling.batch.expect("just opened").close_with(time).boxed();
         self.closed.push_back(Closed { id, is_out_of_order, time, lines, outcome });
     }

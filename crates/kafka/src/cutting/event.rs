@@ -1,10 +1,10 @@
-//! An event: `{"id": TEXT, "rows": [ROW, ...]}`, whose rows go into one batch together.
+//! An event: `{"id": TEXT, "rows": [ROW, ...]}`, whose rows go into one batch together. It may have `flows`.
 
 use std::borrow::Cow;
 use std::ops::Range;
 
-use rootbook_books::read_json_row;
-use rootbook_exchange::{Asset, Kind, Row, Sign};
+use rootbook_books::{read_json_flows, read_json_row};
+use rootbook_exchange::{Asset, Flows, Kind, Row, Sign};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -18,6 +18,8 @@ pub struct Event {
     pub id: EventId,
     /// Of its rows, to tell a repeat from another event with the same id.
     pub checksum: u32,
+    /// Few events have any.
+    pub flows: Option<Flows>,
     accounts: String,
     changes: Vec<Change>,
 }
@@ -37,6 +39,8 @@ struct Fields<'a> {
     id: Option<&'a RawValue>,
     #[serde(borrow)]
     rows: Option<Vec<&'a RawValue>>,
+    #[serde(borrow)]
+    flows: Option<&'a RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -50,7 +54,7 @@ impl Event {
         if !text.starts_with('{') {
             return Err("it is not a JSON object".into());
         }
-        let Fields { id, rows } =
+        let Fields { id, rows, flows } =
             serde_json::from_str(text).map_err(|error| match error.is_data() {
                 true => "it must have `id` once, and `rows` once, as a list".to_owned(),
                 false => format!("it is not JSON: {error}"),
@@ -60,9 +64,11 @@ impl Event {
             .filter(|Text(id)| !id.is_empty())
             .ok_or("its `id` must be a string that is not empty")?;
         let rows = rows.ok_or("it has no `rows`")?;
+        let flows = flows.map(|it| read_json_flows(it.get())).transpose();
         let mut event = Self {
             id: EventId(*Sha256::digest(id.as_bytes()).first_chunk().expect("a digest is longer")),
             checksum: 0,
+            flows: flows.map_err(|cause| format!("its flows: {cause}"))?,
             accounts: String::with_capacity(16 * rows.len()),
             changes: Vec::with_capacity(rows.len()),
         };

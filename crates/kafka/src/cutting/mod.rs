@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use rootbook_exchange::{Note, Row, Shortfall};
+use rootbook_exchange::{Flows, Note, Row, Shortfall};
 
 pub use cut::{Cut, PartitionCut};
 use draft::Draft;
@@ -282,6 +282,19 @@ impl Cutter {
     /// The closed batch's rows, in the order in which a rejection numbers them.
     pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
         self.draft.items.iter().filter_map(Item::sent).flat_map(Event::rows)
+    }
+
+    /// Their flows. `None` if those are too many or too large for a batch, which then has been halved.
+    pub fn flows(&mut self) -> Option<Flows> {
+        let mut sum = Flows::default();
+        let events = self.draft.items.iter().filter_map(Item::sent);
+        let mut flows = events.filter_map(|event| event.flows.as_ref()).flat_map(Flows::iter);
+        let fits = flows.try_for_each(|(asset, flow)| sum.add(asset, flow)).is_ok();
+        drop(flows);
+        if !fits {
+            self.give_back(self.draft.items.len() / 2);
+        }
+        fits.then_some(sum)
     }
 
     /// The event that has one of those rows.

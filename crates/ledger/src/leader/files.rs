@@ -15,12 +15,12 @@ use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply
 use rootbook_submit::api::{AFTER_ROWS_HEADER, Answer, LEAST_FENCE_MARGIN, TIME_HEADER};
 use rootbook_submit::frames::Close;
 use rootbook_submit::request::After;
-use rootbook_submit::{ChunkBuilder, ChunkTable, Kind, Reason, RowsChunk};
+use rootbook_submit::{ChunkBuilder, ChunkTable, Flows, Kind, Reason, RowsChunk};
 use serde::Serialize;
 use tokio::time::sleep;
 
 use crate::leader::passing::{Passing, undecided};
-use crate::leader::requests::{header, whole_milliseconds};
+use crate::leader::requests::{header, stated_flows, whole_milliseconds};
 use crate::leader::term::deposed;
 use crate::leader::upload::Admission;
 use crate::node::Node;
@@ -41,6 +41,7 @@ struct Asked {
     ticket: Option<u64>,
     rows: Option<u64>,
     closed_ms: Option<u64>,
+    flows: Flows,
     decimal_mark: Option<DecimalMark>,
     columns: Columns,
     ending: Ending,
@@ -99,6 +100,7 @@ impl Asked {
             ticket,
             rows,
             closed_ms: header(call, TIME_HEADER, whole_milliseconds)?,
+            flows: stated_flows(call)?,
             decimal_mark,
             columns: columns.unwrap_or_default(),
             ending: if is_file { Ending::Closed } else { Ending::Piped },
@@ -211,6 +213,7 @@ async fn submit(
     }
     let term = admission.term();
     let mut upload = admission.open(asked.id, kind, term, None)?;
+    upload.flows = asked.flows.clone();
     loop {
         chunks.into_iter().try_for_each(|chunk| upload.push(chunk))?;
         if parser.has_ended {

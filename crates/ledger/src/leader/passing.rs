@@ -12,7 +12,7 @@ use rootbook_protocol::Digest;
 use rootbook_rpc::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, USER_AGENT};
 use rootbook_rpc::{self as rpc, Body, BodyReader, CallError, Caller, Method, PortKind};
 use rootbook_rpc::{Refusal, Response, Route, StatusCode, reply};
-use rootbook_submit::api::{SEEN_HEADER, TIME_HEADER};
+use rootbook_submit::api::{FLOWS_HEADER, SEEN_HEADER, TIME_HEADER};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -43,7 +43,7 @@ impl Passing {
         let mut headers = HeaderMap::new();
         for (name, value) in call.headers() {
             if [CONTENT_TYPE, USER_AGENT].contains(name)
-                || [SEEN_HEADER, TIME_HEADER].contains(&name.as_str())
+                || [FLOWS_HEADER, SEEN_HEADER, TIME_HEADER].contains(&name.as_str())
             {
                 headers.append(name, value.clone());
             }

@@ -7,13 +7,13 @@ use futures::future::try_join_all;
 use rootbook_protocol::Digest;
 use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
-use rootbook_submit::MAX_ROWS;
 use rootbook_submit::api::{
-    AFTER_ROWS_HEADER, Answer, CLOCK_HEADER, KeyChange, MaxRows, OutcomeQuery, Position,
-    ROUND_TRIPS_HEADER, RoundTrips, StopNotice, TIME_HEADER, Ticket, TicketQuery,
+    AFTER_ROWS_HEADER, Answer, CLOCK_HEADER, FLOWS_HEADER, KeyChange, MaxRows, OutcomeQuery,
+    Position, ROUND_TRIPS_HEADER, RoundTrips, StopNotice, TIME_HEADER, Ticket, TicketQuery,
 };
 use rootbook_submit::frames::{Close, Frame, FrameReader, Open};
 use rootbook_submit::request::{Request, RequestReader};
+use rootbook_submit::{Flows, MAX_ROWS};
 
 use super::fence_dating;
 use crate::leader::term::{busy, deposed};
@@ -99,6 +99,7 @@ pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Re
             }
             Some(Frame::Rows(chunk)) => upload.push(chunk)?,
             Some(Frame::Note(note)) => upload.note = Some(note),
+            Some(Frame::Flows(flows)) => upload.flows = flows,
             Some(Frame::KeepAlive) => {}
             Some(Frame::Close(close)) => return Ok(upload.close(close).await?.respond(body)),
             Some(Frame::Abort) => {
@@ -116,9 +117,11 @@ pub async fn whole(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Ref
     let closed_ms = header(&call, TIME_HEADER, whole_milliseconds)?;
     let after_rows =
         header(&call, AFTER_ROWS_HEADER, |text| text.parse().ok().map(|Digest(it)| it))?;
+    let flows = stated_flows(&call)?;
     let mut body = BodyReader::new(call, Request::max_bytes(admission.max_rows()?))?;
     match read_whole(admission, &mut body).await {
-        Ok((upload, close)) => {
+        Ok((mut upload, close)) => {
+            upload.flows = flows;
             Ok(upload.close(Close { closed_ms, after_rows, ..close }).await?.respond(body))
         }
         Err(refusal) => {
@@ -167,6 +170,13 @@ pub fn header<T>(
     let unreadable = || Refusal::bad_request(format!("cannot read the header {name}"));
     let value = call.headers().get(name);
     value.map(|value| value.to_str().ok().and_then(parse).ok_or_else(unreadable)).transpose()
+}
+
+/// A header that comes several times has the sum.
+pub fn stated_flows(call: &rpc::Request) -> Result<Flows, Refusal> {
+    let values = call.headers().get_all(FLOWS_HEADER).iter();
+    let text = Vec::from_iter(values.map(|value| String::from_utf8_lossy(value.as_bytes())));
+    text.join(",").parse().map_err(|why| Refusal::bad_request(format!("{FLOWS_HEADER}: {why}")))
 }
 
 /// Tells the log where this submit comes from, if it says.

@@ -15,7 +15,7 @@ use rootbook_raft::{LogId, Refused, Term};
 use rootbook_rpc::{Body, BodyReader, Refusal, Response, StatusCode, reply};
 use rootbook_submit::api::{Answer, Explained, NEXT_TICKET_HEADER};
 use rootbook_submit::frames::{self, SubmitName};
-use rootbook_submit::{ChunkTable, Kind, Note, Reason, RowsChunk};
+use rootbook_submit::{ChunkTable, Flows, Kind, Note, Reason, RowsChunk};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
@@ -45,6 +45,7 @@ pub struct Upload {
     /// The newest entry of rows, until it is in the log. Rows that come meanwhile make the next.
     proposed: Option<Proposed>,
     pub note: Option<Note>,
+    pub flows: Flows,
 }
 
 impl Admission {
@@ -78,7 +79,14 @@ impl Admission {
         let open = |number: u64| Open { id, kind, submit: name.unwrap_or(made_up(number)) };
         let received = self.leader.sequencer().begin(open);
         let name = name.map(|name| self.leader.reading.enter(name));
-        Ok(Upload { admission: self, received, name, proposed: None, note: None })
+        Ok(Upload {
+            admission: self,
+            received,
+            name,
+            proposed: None,
+            note: None,
+            flows: Flows::default(),
+        })
     }
 }
 
@@ -194,6 +202,7 @@ impl Upload {
             after_rows: after_rows.map(Digest),
             limits_id: true,
             note: self.note.take(),
+            flows: self.flows.clone(),
         };
         Ok(node.view().ok_or_else(deposed)?.state.spared(self.received.open.id, close))
     }

@@ -3,7 +3,7 @@
 use rootbook_protocol::{BatchId, Digest, PublicKey};
 use rootbook_submit::frames::SubmitName;
 use rootbook_submit::request::{After, Request};
-use rootbook_submit::{ChunkTable, Kind, Note, RowsChunk};
+use rootbook_submit::{ChunkTable, Flows, Kind, Note, RowsChunk};
 use serde::{Deserialize, Serialize};
 
 /// Every node works out a result, which counts once it is sealed.
@@ -53,6 +53,9 @@ pub struct Close {
     pub limits_id: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<Note>,
+    /// They may not fit in an entry's head, so they follow the rows in its body.
+    #[serde(skip)]
+    pub flows: Flows,
 }
 
 /// The highest id that may follow `last_id`: halfway from there to 2^64 − 1, so 2^63 − 1 at first.
@@ -105,6 +108,7 @@ impl Submit {
                 after_rows: None,
                 limits_id: false,
                 note: None,
+                flows: Flows::default(),
             },
         }
     }
@@ -150,6 +154,7 @@ pub mod examples {
             after_rows: None,
             limits_id: true,
             note: None,
+            flows: Flows::default(),
         }
     }
 }

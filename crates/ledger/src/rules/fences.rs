@@ -109,7 +109,8 @@ impl PartialEq for Remark {
 impl Rejection {
     pub fn of(Submit { close, .. }: &Submit, reason: Reason) -> Self {
         let after = close.after.map_or(Vec::new(), |after| after.id.to_be_bytes().into());
-        let [a, b, c, d, ..] = sha256(&[&close.digest.0, &after]);
+        let [a, b, c, d, ..] =
+            sha256(&[&close.digest.0, &after, close.flows.to_string().as_bytes()]);
         let asked = u32::from_be_bytes([a, b, c, d]);
         Self { reason, ticket: close.ticket, asked, remark: Remark(None) }
     }

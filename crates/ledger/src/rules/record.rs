@@ -7,9 +7,9 @@
 use bytes::Bytes;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, PublicKey};
 use rootbook_raft::{self as raft, LogId};
-use rootbook_submit::RowsChunk;
 use rootbook_submit::frames::{Frame, ROWS_HEAD_BYTES};
 use rootbook_submit::request::Request;
+use rootbook_submit::{Flows, RowsChunk};
 use serde::{Deserialize, Serialize};
 
 use crate::rules::command::{Close, Open, Submit};
@@ -114,6 +114,9 @@ impl Record {
             Self::Rows { open, chunks, close } => {
                 body.reserve(chunks.iter().map(|it| ROWS_HEAD_BYTES + it.bytes.len()).sum());
                 chunks.into_iter().for_each(|chunk| Frame::Rows(chunk).encode_into(&mut body));
+                if let Some(close) = close.as_ref().filter(|close| !close.flows.is_empty()) {
+                    Frame::Flows(close.flows.clone()).encode_into(&mut body);
+                }
                 Head::Rows { open, close }
             }
             Self::Abort => Head::Abort,
@@ -136,7 +139,10 @@ impl Record {
         let Some(raft::Command { head, body, .. }) = entry else { return Some(Self::NewTerm) };
         let (version, head) = Head::decode(&head)?;
         let record = match head {
-            Head::Rows { open, close } => Self::Rows { open, chunks: chunks_in(body)?, close },
+            Head::Rows { open, close } => {
+                let (chunks, flows) = frames_in(body)?;
+                Self::Rows { open, chunks, close: close.map(|close| Close { flows, ..close }) }
+            }
             Head::Abort => Self::Abort,
             Head::Cancel => Self::Cancel,
             Head::Fence { id } => Self::Fence { id },
@@ -154,13 +160,17 @@ impl Record {
     }
 }
 
-fn chunks_in(mut body: Bytes) -> Option<Vec<RowsChunk>> {
+fn frames_in(mut body: Bytes) -> Option<(Vec<RowsChunk>, Flows)> {
     let mut chunks = Vec::new();
+    let mut flows = Flows::default();
     while !body.is_empty() {
-        let Frame::Rows(chunk) = Frame::take(&mut body).ok()?? else { return None };
-        chunks.push(chunk);
+        match Frame::take(&mut body).ok()?? {
+            Frame::Rows(chunk) => chunks.push(chunk),
+            Frame::Flows(stated) => flows = stated,
+            _ => return None,
+        }
     }
-    Some(chunks)
+    Some((chunks, flows))
 }
 
 impl Seal {

@@ -25,6 +25,7 @@ use crate::output::{Output, note_exchange_warnings};
 #[command(after_long_help = r#"Each record is one event, whose rows go into one batch:
   {"id": "trade-7", "rows": [{"account": "1001", "asset": "BTC", "change": "-0.25"},
                              {"account": "1002", "asset": "BTC", "change": "0.25"}]}
+A deposit or withdrawal also has "flows", such as {"BTC": "-1.5"}, if the ledger's limits demand them.
 
 The ledger keeps the offsets, so this may be killed at any instant. Run a second as a standby.
 A new ledger starts at offset 0. If its books already have some events, give --after and --from.

@@ -12,6 +12,7 @@ mod dismiss;
 mod earlier_trust;
 mod explain;
 mod feed_servers;
+mod flows;
 mod heads;
 mod issue;
 mod jump;

@@ -16,6 +16,7 @@ use rootbook_protocol::BatchId;
 use serde_json::json;
 use tracing::Level;
 
+use super::flows::FlowsFlag;
 use super::jump::JumpFlag;
 use super::past::ClosedAtFlag;
 use super::submit::UNKNOWN;
@@ -65,6 +66,8 @@ pub struct Add {
     #[command(flatten)]
     closed_at: ClosedAtFlag,
     #[command(flatten)]
+    flows: FlowsFlag,
+    #[command(flatten)]
     notation: NotationFlag,
 }
 
@@ -81,6 +84,8 @@ impl Add {
             )
         };
         let batch = read(self.notation.mark()).with_context(|| name_of(&self.file))?;
+
+        let flows = self.flows.read(&self.file)?;
 
         let spool = spool::Spool::create(&self.spool)?;
         let replaced = if self.replace { spool.batches_with(self.id.0)? } else { BTreeSet::new() };
@@ -111,7 +116,7 @@ impl Add {
         let name = name.with_decimal_mark(mark);
         let adding =
             Adding { replace: self.replace, closed_ms: self.closed_at.of_batch(), now_ms: None };
-        spool.add_as_of(&name, &contents, adding, got)?;
+        spool.add_with_flows(&name, &contents, flows.as_ref(), adding, got)?;
 
         let rows = batch.rows.count();
         let fields =

@@ -25,6 +25,7 @@ use crate::output::{Output, note_at, note_exchange_warnings};
   {"account": "1002", "asset": "BTC", "change": "0.25"}
   {"close": 42, "rows": 2, "closed_at": "2027-01-05T16:00:00.5Z"}
 
+A close may also state deposits less withdrawals, as "flows": {"BTC": "-1.5"}.
 Keep each batch until it is stored, as --stored or `status` tells. Saved batches may be sent again."#)]
 pub struct Stream {
     #[command(flatten)]

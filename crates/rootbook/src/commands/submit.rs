@@ -16,6 +16,7 @@ use rootbook_rpc::Role;
 use serde_json::json;
 use tokio::time::Instant;
 
+use super::flows::FlowsFlag;
 use super::jump::JumpFlag;
 use super::past::ClosedAtFlag;
 use super::threads::{on_few_threads, on_this_thread};
@@ -73,6 +74,8 @@ pub struct Submit {
     #[command(flatten)]
     closed_at: ClosedAtFlag,
     #[command(flatten)]
+    flows: FlowsFlag,
+    #[command(flatten)]
     notation: NotationFlag,
 }
 
@@ -98,6 +101,13 @@ impl Submit {
         if let Some(doubt) = self.doubt_about_id(&exchange).await? {
             return Ok(Verdict::of_refused(&exchange, self.ask.id.0, doubt).await);
         }
+        let flows = match self.flows.read(&self.file) {
+            Err(fault) if matches!(fault.downcast_ref(), Some(Line { .. })) => {
+                let fault = with_causes(&fault);
+                return Ok(Verdict::of_refused(&exchange, self.ask.id.0, fault).await);
+            }
+            flows => flows?.unwrap_or_default(),
+        };
         let send_rows = || -> Result<_> {
             let reader = BatchReader::start(input)?;
             let mut batch = exchange.open_batch_since(
@@ -106,6 +116,7 @@ impl Submit {
                 self.after.map(u64::from),
                 reader.kind(),
             );
+            batch.set_flows(flows);
             let lines =
                 reader.read(max_rows, |row| batch.push(row).expect("the reader has checked it"))?;
             Ok((batch, lines))

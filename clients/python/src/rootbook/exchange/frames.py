@@ -20,6 +20,10 @@ def opening(id: int, term: int, kind: int, submit: bytes) -> bytes:
     return _checked(">cBQQB16s", b"O", 1, id, term, kind, submit)
 
 
+def flows(text: bytes) -> bytes:
+    return _checked(">cII", b"F", len(text), zlib.crc32(text)) + text
+
+
 class Chunks:
     """A batch's frames of rows. Every attempt must cut the rows alike, so they are kept."""
 

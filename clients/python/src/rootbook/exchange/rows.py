@@ -5,7 +5,7 @@ from decimal import Context, Decimal, Inexact, InvalidOperation
 from functools import lru_cache
 from typing import ClassVar
 
-from ..amounts import parse_amount
+from ..amounts import format_amount, parse_amount
 from ..entries import parse_account, parse_asset
 from ..errors import Refused, require
 
@@ -13,6 +13,7 @@ Amount = Decimal | str | int
 """So much of an asset: `1`, `"1.0"` and `Decimal(1)` are each one whole coin."""
 
 _NEGATIVE = 0x80
+_MOST_FLOWS = 16_384
 _UNIT = Decimal("1E-18")
 # A u128 has 39 digits. The caller's own context would round to 28 in silence.
 _EXACT = Context(prec=39, Emin=-99, Emax=99, clamp=0, traps=[Inexact, InvalidOperation])
@@ -23,6 +24,7 @@ class Rows:
 
     def __init__(self) -> None:
         self._rows: list[bytes] = []
+        self._flows: dict[bytes, int] = {}
         self._is_frozen = False
 
     def __len__(self) -> int:
@@ -30,6 +32,22 @@ class Rows:
 
     def encoded(self, start: int, stop: int) -> list[bytes]:
         return self._rows[start:stop]
+
+    def add_flow(self, asset: str, flow: Amount) -> None:
+        """States a deposit, or a withdrawal if `flow` is negative. It changes no balance."""
+        if self._is_frozen:
+            raise RuntimeError("the batch of these rows is closed")
+        name = parse_asset(asset)
+        units = self._flows.get(name, 0) + _units(flow)
+        require(units.bit_length() <= 128, "the asset's flows add up to too much")
+        require(name in self._flows or len(self._flows) < _MOST_FLOWS, "too many assets have flows")
+        self._flows[name] = units
+
+    def encoded_flows(self) -> bytes:
+        return b",".join(
+            b"%b=%b%b" % (name, b"-" * (units < 0), format_amount(abs(units)).encode())
+            for name, units in self._flows.items()
+        )
 
     def freeze(self) -> None:
         """A row that came after its batch's close would be lost in silence."""

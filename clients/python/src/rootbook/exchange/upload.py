@@ -69,6 +69,7 @@ class Upload:
         self._rows = rows
         self._chunks = frames.Chunks(rows.kind)
         self._last_count: int | None = None
+        self._flows = b""
 
     def row_count(self) -> int:
         return len(self._rows) if self._last_count is None else self._last_count
@@ -80,6 +81,7 @@ class Upload:
     def end_rows(self, close_time: CloseTime) -> None:
         """Fixes what the batch holds. Its close is sent only once `closed` is set too."""
         self._last_count = len(self._rows)
+        self._flows = self._rows.encoded_flows()
         self.close_time = close_time
         self._compare_clocks()
 
@@ -120,6 +122,8 @@ class Upload:
                 yield chunks.frames[sent]
                 sent, spoke = sent + 1, time.monotonic()
             if is_closed:
+                if self._flows:
+                    yield frames.flows(self._flows)
                 after_ticket = _STOPPED_BY_NO_FENCE if self.follows_saved else ticket
                 yield chunks.closing(ticket, self.close_time.unix_ms, self.after, after_ticket)
                 return

@@ -1,9 +1,15 @@
 package rootbook;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.zip.CRC32;
 
 /**
  * A batch as the frames of {@code POST /v1/batches}. Every attempt must cut the rows alike, so they
@@ -15,6 +21,7 @@ final class Frames {
   static final byte[] KEEP_ALIVE = new Bytes().u8('K').crc().toArray();
 
   private static final int CHUNK_ROWS = 512;
+  private static final int MOST_FLOWS = 16_384;
   private static final int PLAIN = 0;
   /** The longest that a row waits for others to travel with. */
   private static final long LINGER_MS = 2;
@@ -28,6 +35,7 @@ final class Frames {
   private final int kind;
   private final List<byte[]> frames = new ArrayList<>();
   private final Bytes table = new Bytes();
+  private final Map<String, BigDecimal> flows = new TreeMap<>();
   private Bytes chunk = new Bytes();
   private int cutRows;
   private int rows;
@@ -53,6 +61,21 @@ final class Frames {
         cut();
       }
     }
+  }
+
+  synchronized void addFlow(String asset, BigDecimal flow) {
+    if (closed != null) {
+      throw new IllegalStateException("the batch is closed");
+    }
+    String name = new String(Entries.asset(asset), US_ASCII);
+    Refused.require(flows.containsKey(name) || flows.size() < MOST_FLOWS, "too many assets have flows");
+    BigDecimal sum = flows.getOrDefault(name, BigDecimal.ZERO).add(checked(flow));
+    flows.put(name, checked(sum));
+  }
+
+  private static BigDecimal checked(BigDecimal amount) {
+    BigDecimal size = new BigDecimal(Entries.units(amount), 18);
+    return amount.signum() < 0 ? size.negate() : size;
   }
 
   synchronized void close(Closed time) {
@@ -95,6 +118,19 @@ final class Frames {
 
   byte[] opening(long id, long term, byte[] submit) {
     return new Bytes().u8('O').u8(1).u64(id).u64(term).u8(kind).add(submit).crc().toArray();
+  }
+
+  /** No bytes if none were stated. */
+  synchronized byte[] flows() {
+    if (flows.isEmpty()) {
+      return new byte[0];
+    }
+    var pairs = new StringJoiner(",");
+    flows.forEach((asset, flow) -> pairs.add(asset + "=" + flow.stripTrailingZeros().toPlainString()));
+    byte[] text = pairs.toString().getBytes(US_ASCII);
+    var checksum = new CRC32();
+    checksum.update(text);
+    return new Bytes().u8('F').u32(text.length).u32((int) checksum.getValue()).crc().add(text).toArray();
   }
 
   synchronized byte[] closing(long ticket, long after, long afterTicket) {

@@ -29,6 +29,16 @@ public final class OpenBatch implements AutoCloseable {
     return this;
   }
 
+  /**
+   * States a deposit, or a withdrawal if {@code flow} is negative, for the ledger's limits. It changes no balance.
+   *
+   * @throws Refused as {@link #add} does
+   */
+  public OpenBatch addFlow(String asset, BigDecimal flow) {
+    frames.addFlow(asset, flow);
+    return this;
+  }
+
   /** Ends the rows, with the time now in the header, and waits for the outcome. */
   public Outcome submit() {
     return submit(System.currentTimeMillis(), false);

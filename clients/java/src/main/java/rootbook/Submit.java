@@ -126,7 +126,8 @@ final class Submit implements Callable<Outcome> {
             String cause = "it was not sent, since this machine's clock is behind the ledger's";
             return Optional.of(new Outcome.Unknown(cause));
           }
-          body.submit(ByteBuffer.wrap(frames.closing(ticket, after, isSaved(after) ? SAVED : ticket)));
+          byte[] close = frames.closing(ticket, after, isSaved(after) ? SAVED : ticket);
+          body.submit(ByteBuffer.wrap(new Bytes().add(frames.flows()).add(close).toArray()));
           body.close();
           break;
         }
