@@ -17,7 +17,13 @@ export const KIM = [
 
 export const browser = await launchChromium();
 export const cluster = new Cluster(
-  [["kim", "BTC", "0.5"], ["kim", "USDT", "1250.75"], [HOSTILE, "W".repeat(20), LARGEST], ...MANY],
+  [
+    ["kim", "BTC", "0.5"],
+    ["kim", "USDT", "1250.75"],
+    ["lee", "USDT.DEBT", "40"],
+    [HOSTILE, "W".repeat(20), LARGEST],
+    ...MANY,
+  ],
   6,
 );
 after(() => Promise.all([browser.close(), cluster.close()]));

@@ -158,3 +158,12 @@ test("an old batch is doubted, though the server calls it current", async (t) =>
   assert.match(await visit.open(link), /but may be out of date/);
   assert.match(await visit.text("#summary"), /calls this batch current, but it is 3 days old/);
 });
+
+test("a debt is shown as what the account owes, and never as its balance", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  assert.equal(await visit.open(cluster.link("lee", "USDT.DEBT", "BTC.DEBT")), "Your debt is in the books");
+  assert.deepEqual(await visit.balances(), [
+    ["USDT debt", "Owes 40"],
+    ["BTC debt", "No debt"],
+  ]);
+});

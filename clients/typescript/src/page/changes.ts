@@ -1,5 +1,6 @@
 // What has changed in a period: a chart, a table, and the statement to save.
 import { formatAmount, parseAmount } from "../verifier/amount.js";
+import { owedAsset } from "../verifier/debt.js";
 import type { Change } from "../verifier/changes.js";
 import type { Signer } from "../verifier/list-signature.js";
 import { formatStatement, type VerifiedStatement } from "../verifier/statement.js";
@@ -8,7 +9,7 @@ import { button, card, download, html, note, quoted, type Child } from "./dom.js
 import { earlierFileOffer } from "./earlier-trust.js";
 import { failureNote, progress, type Retries } from "./notices.js";
 import type { Statement } from "./statement.js";
-import { amount, count, moment, shortMoment } from "./words.js";
+import { amount, assetName, count, moment, shortMoment } from "./words.js";
 
 const FIRST_ROWS = 20;
 const MORE_ROWS = 500;
@@ -36,10 +37,10 @@ function row({ batch, timeMs, asset, balance, difference }: Line, retries: Retri
     "tr",
     {},
     html("td", { title: `Batch ${batch}` }, retries ? button(time, "link", prove) : time),
-    html("td", {}, asset),
+    html("td", {}, assetName(asset)),
     html(
       "td",
-      { class: isGain ? "gain" : "" },
+      { class: isGain && owedAsset(asset) === null ? "gain" : "" },
       isGain ? "+" : "−",
       amount(formatAmount(isGain ? difference : -difference)),
     ),

@@ -39,7 +39,8 @@ export function parseAssets(text: string): string[] {
 
 export function serverOf(address: string): URL {
   const server = new URL(".", address);
-  const isLoopback = ["127.0.0.1", "localhost", "[::1]"].includes(server.hostname) || server.origin === location.origin;
+  const isOwn = "location" in globalThis && server.origin === location.origin;
+  const isLoopback = ["127.0.0.1", "localhost", "[::1]"].includes(server.hostname) || isOwn;
   if (server.protocol !== "https:" && !isLoopback) throw new Failure("insecure server");
   return server;
 }

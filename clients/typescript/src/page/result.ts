@@ -1,4 +1,5 @@
 import { toHex } from "../verifier/bytes.js";
+import { owedAsset } from "../verifier/debt.js";
 import { formatJson } from "../verifier/json.js";
 import type { Proven, ProvenEntry } from "../verifier/receipt.js";
 import type { VerifiedStatement } from "../verifier/statement.js";
@@ -12,7 +13,7 @@ import { pathCard } from "./path.js";
 import { balancesOnly, type Receipt } from "./receipts.js";
 import type { Statement } from "./statement.js";
 import { demandsNoAuditor, doubtNote, type TrustFile } from "./trust-file.js";
-import { amount, count, duration, moment } from "./words.js";
+import { amount, assetName, count, duration, moment } from "./words.js";
 
 const AGE_CHECK_MS = 1_000;
 const FEW_ROWS = 12;
@@ -42,8 +43,10 @@ export interface Result {
 }
 
 function balanceRow({ asset, balance }: ProvenEntry): HTMLElement {
-  const value = balance === null ? html("span", { class: "none" }, "No balance") : amount(balance);
-  return html("tr", {}, html("th", { scope: "row" }, asset), html("td", {}, value));
+  const isDebt = owedAsset(asset) !== null;
+  const none = html("span", { class: "none" }, isDebt ? "No debt" : "No balance");
+  const value = balance === null ? [none] : [isDebt ? html("span", { class: "debt" }, "Owes ") : null, amount(balance)];
+  return html("tr", {}, html("th", { scope: "row" }, assetName(asset)), html("td", {}, ...value));
 }
 
 function balanceTable({ entries }: Proven): Child[] {
@@ -99,14 +102,23 @@ function freshness(result: Result): { text: string; isDoubtful: boolean } {
   return calm(`Up to date, says the server. It was ${age} when checked.`);
 }
 
-function finding({ proven, subject, settled, statement }: Result, held: number): string {
+function whatIsHeld({ entries }: Proven): { words: string; isPlural: boolean } | null {
+  const held = entries.filter(({ balance }) => balance !== null);
+  const debts = held.filter(({ asset }) => owedAsset(asset) !== null).length;
+  const named = (word: string, number: number) => (number === 0 ? [] : [number === 1 ? word : `${word}s`]);
+  const words = [...named("balance", held.length - debts), ...named("debt", debts)].join(" and ");
+  return held.length === 0 ? null : { words, isPlural: held.length > 1 };
+}
+
+function finding({ proven, subject, settled, statement }: Result): string {
   if (subject === "file") return statement ? "This statement is genuine" : "This receipt is genuine";
-  const [now, then] =
-    held === 0
-      ? ["The books show no balance", "The books showed no balance"]
-      : held === 1
-        ? ["Your balance is in the books", "Your balance was in the books"]
-        : ["Your balances are in the books", "Your balances were in the books"];
+  const held = whatIsHeld(proven);
+  const [now, then] = held
+    ? [
+        `Your ${held.words} ${held.isPlural ? "are" : "is"} in the books`,
+        `Your ${held.words} ${held.isPlural ? "were" : "was"} in the books`,
+      ]
+    : ["The books show no balance", "The books showed no balance"];
   if (subject === "newest") return now;
   // A batch that closed at a time is not in the books as of that time.
   return settled ? `${then} as of ${moment(settled.timeMs)}` : `${then} just after ${moment(proven.header.timeMs)}`;
@@ -140,7 +152,7 @@ export function summaryCard(result: Result, retries: Retries | null): HTMLElemen
   const { text, isDoubtful } = freshness(result);
   const isUnaudited = demandsNoAuditor(trustFile.trust);
   const trustDoubt = doubtNote(trustFile);
-  const title = finding(result, held) + (isDoubtful ? ", but may be out of date" : "");
+  const title = finding(result) + (isDoubtful ? ", but may be out of date" : "");
   const fact = (name: string, ...value: Child[]) => html("div", {}, html("dt", {}, name), html("dd", {}, ...value));
   return html(
     "section",
@@ -164,7 +176,10 @@ export function summaryCard(result: Result, retries: Retries | null): HTMLElemen
     html("p", { class: "account" }, "Account ", html("b", {}, quoted(account))),
     subject === "file" ? html("p", {}, dateOfFile(result)) : null,
     ...balanceTable(proven),
-    held === entries.length
+    entries.some(({ asset, balance }) => balance !== null && owedAsset(asset) !== null)
+      ? note("caution", "A debt is what the books say that this account owes the exchange.")
+      : null,
+    entries.every(({ asset, balance }) => balance !== null || owedAsset(asset) !== null)
       ? null
       : note(
           "caution",

@@ -1,4 +1,5 @@
 import { toHex } from "../verifier/bytes.js";
+import { owedAsset } from "../verifier/debt.js";
 import type { Requirement } from "../verifier/trust.js";
 import { html, quoted, type Child } from "./dom.js";
 
@@ -7,6 +8,11 @@ const UNITS_MS = { year: 31_557_600_000, day: 86_400_000, hour: 3_600_000, minut
 
 export function count(number: number | bigint, one: string, many = `${one}s`): string {
   return `${number.toLocaleString("en")} ${Number(number) === 1 ? one : many}`;
+}
+
+export function assetName(asset: string): string {
+  const owed = owedAsset(asset);
+  return owed === null ? asset : `${owed} debt`;
 }
 
 export function shortHex(bytes: Uint8Array): string {

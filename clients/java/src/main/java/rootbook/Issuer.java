@@ -23,10 +23,10 @@ import java.util.stream.Stream;
  * it. Keep what it gives out of logs.
  */
 public final class Issuer {
-  private static final int MOST_ASSETS = 1000;
+  static final int MOST_ASSETS = 1000;
   private static final Pattern KEY_FILE = Pattern.compile("certifying-key-[0-9]{1,18}\\.pem");
   /** Over plain HTTP, anyone on the way could swap the page for one that takes the proof key. */
-  private static final Pattern PRIVATE_URL =
+  static final Pattern PRIVATE_URL =
       Pattern.compile(
           "(https://[^/#?\\s]+|http://(localhost|127(\\.[0-9]+){3}|\\[::1])(:[0-9]+)?)(/[^#?\\s]*)?");
 

@@ -2,6 +2,7 @@ package rootbook;
 
 import static rootbook.Refused.require;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +24,8 @@ final class Proof {
 
   private record Node(Kind kind, byte[] hash) {}
 
+  record Claim(byte[] tag, byte[] asset, Optional<BigDecimal> balance) {}
+
   private final Cursor cursor;
   /** The turns that lead to the node being read. */
   private final BitSet turns = new BitSet();
@@ -42,6 +45,15 @@ final class Proof {
     proof.cursor.finish();
     require(Arrays.equals(top.hash, root), "the proof does not lead to the root");
     return paths.stream().map(path -> Optional.ofNullable(proof.values.get(Bytes.hex(path)))).toList();
+  }
+
+  static void requireAll(byte[] root, List<Claim> claims, byte[] bytes) {
+    List<Optional<byte[]>> found = verify(root, claims.stream().map(it -> Bytes.sha256(it.tag)).toList(), bytes);
+    for (int at = 0; at < claims.size(); at++) {
+      Claim claim = claims.get(at);
+      Optional<byte[]> expected = claim.balance.map(it -> Entries.valueHash(claim.tag, it, claim.asset));
+      require(found.get(at).map(Bytes::hex).equals(expected.map(Bytes::hex)), "the proof is not this balance's");
+    }
   }
 
   static boolean bit(byte[] path, int depth) {

@@ -31,13 +31,8 @@ public final class Receipt {
     require(receipt.get("version").u64() == 1, "the receipt is not version 1");
     receipt.get("stale").bool();
 
-    Header header = Header.decode(receipt.get("header").hex());
-    List<byte[]> cosignatures = receipt.get("cosignatures").array().stream().map(Json::hex).toList();
-    int cosigners = trust.checkCosignatures(header, cosignatures);
-    List<Header> handovers =
-        receipt.get("handovers").array().stream().map(it -> Header.decode(it.hex())).toList();
-    Keyring keyring = trust.keyring.after(handovers, Optional.of(header).filter(it -> cosigners > 0));
-    keyring.check(header);
+    Trust.Attested attested = trust.attest(receipt);
+    Header header = attested.header();
     require(receipt.get("batch").u64() == header.batch(), "the batch is not the header's");
     require(Arrays.equals(receipt.get("root").hex(), header.root()), "the root is not the header's");
 
@@ -56,19 +51,16 @@ public final class Receipt {
     if (isAbsent) {
       // Any made-up key finds nothing in the tree, so an absence needs the certified one.
       byte[] proofKey = receipt.get("proof_key").hex32();
-      checkCertificate(keyring, receipt.get("certificate").hex(), account, proofKey);
+      checkCertificate(attested.keyring(), receipt.get("certificate").hex(), account, proofKey);
       require(Arrays.equals(nonce, Entries.nonce(proofKey, asset)), "the nonce is not the proof key's");
     }
 
-    byte[] tag = Entries.tag(nonce, asset, account);
-    Optional<byte[]> found =
-        Proof.verify(header.root(), List.of(Bytes.sha256(tag)), receipt.get("proof").hex()).get(0);
-    Optional<byte[]> expected = balance.map(it -> Entries.valueHash(tag, it, asset));
-    require(found.map(Bytes::hex).equals(expected.map(Bytes::hex)), "the proof is not this balance's");
-    return new Receipt(name, asset, balance, header, cosigners);
+    var claim = new Proof.Claim(Entries.tag(nonce, asset, account), asset, balance);
+    Proof.requireAll(header.root(), List.of(claim), receipt.get("proof").hex());
+    return new Receipt(name, asset, balance, header, attested.cosigners());
   }
 
-  private static void checkCertificate(Keyring keyring, byte[] bytes, byte[] account, byte[] proofKey) {
+  static void checkCertificate(Keyring keyring, byte[] bytes, byte[] account, byte[] proofKey) {
     var cursor = new Cursor(bytes, 'K');
     require(Arrays.equals(cursor.take(32), keyring.ledger()), "the certificate is of another ledger");
     require(Arrays.equals(cursor.take(32), Bytes.sha256(proofKey)), "the certificate is for another key");

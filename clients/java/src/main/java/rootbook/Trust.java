@@ -38,6 +38,9 @@ public final class Trust {
 
   private record Cosigner(Auditor auditor, boolean isOpen, int firstSlice, int lastSlice) {}
 
+  /** With the keys after its handovers, the fewest cosigners that any slice has, and all their names. */
+  record Attested(Header header, Keyring keyring, int cosigners, List<String> auditors) {}
+
   final Keyring keyring;
   /** By key, in hex. */
   private final Map<String, Auditor> auditors = new HashMap<>();
@@ -94,19 +97,45 @@ public final class Trust {
     return Receipt.verify(this, Json.parse(receipt));
   }
 
-  /** Refuses unless every requirement is met. Gives the fewest cosigners that any slice has. */
-  int checkCosignatures(Header header, List<byte[]> cosignatures) {
+  /**
+   * Fetches what a user's link names, from any of its servers, and verifies it. It takes up to 15 s for each.
+   */
+  public Check check(String link) throws InterruptedException {
+    return Checker.check(this, link);
+  }
+
+  /** The least that any server should wait for. */
+  long mostDemanded() {
+    return requirements.stream().mapToLong(it -> Math.min(it.atLeast, auditors.size())).max().orElse(0);
+  }
+
+  /** Refuses unless every requirement is met. */
+  Attested attest(Json fields) {
+    Header header = Header.decode(fields.get("header").hex());
+    List<Cosigner> cosigners = cosigners(header, fields.get("cosignatures").array().stream().map(Json::hex).toList());
+    int fewest = fewest(header, cosigners, any -> true);
+    List<Header> handovers = fields.get("handovers").array().stream().map(it -> Header.decode(it.hex())).toList();
+    Keyring later = keyring.after(handovers, Optional.of(header).filter(it -> fewest > 0));
+    later.check(header);
+    requireAll(header, cosigners);
+    return new Attested(header, later, fewest, cosigners.stream().map(it -> it.auditor.name).distinct().sorted().toList());
+  }
+
+  private List<Cosigner> cosigners(Header header, List<byte[]> cosignatures) {
     var cosigners = new ArrayList<Cosigner>();
     for (byte[] bytes : cosignatures) {
       read(bytes, header).ifPresent(cosigners::add);
     }
+    return cosigners;
+  }
+
+  private void requireAll(Header header, List<Cosigner> cosigners) {
     for (Requirement requirement : requirements) {
       int found = fewest(header, cosigners, requirement::counts);
-      require(
-          Long.compareUnsigned(found, requirement.atLeast) >= 0,
-          found + " cosigners are fewer than the trust file demands");
+      if (Long.compareUnsigned(found, requirement.atLeast) < 0) {
+        throw new Refused(found + " cosigners are fewer than the trust file demands", true);
+      }
     }
-    return fewest(header, cosigners, any -> true);
   }
 
   /** Nothing if it is sound, but of no auditor who counts for that batch. */
