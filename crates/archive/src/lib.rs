@@ -15,11 +15,12 @@
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
 //! | Writing and reading each kind | `store`, `pacing`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
-//! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving` |
+//! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
 //! | Statements | `listed_changes`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep`, `reserve` |
 //! | Tending a store | `owner`, `verifying`, `keeper` |
 
+mod batch_file;
 mod batches;
 mod cells;
 mod changes;
@@ -63,6 +64,7 @@ mod unpacking;
 mod verifying;
 mod versions;
 
+pub use batch_file::{BatchFile, FillError, Layout};
 pub use batches::BatchObject;
 pub use cells::{MAX_DEPTH as MAX_CELL_DEPTH, cell_depth};
 pub use copying::{BackupEditions, BackupFaults, Copied, Copier, CopyRetention, Unmended};

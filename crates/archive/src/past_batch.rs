@@ -9,8 +9,8 @@ use futures::future::{join3, try_join3};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rootbook_hash::Lanes;
-use rootbook_protocol::{AssetList, Header, Leaf, OpenRecord, Subtree};
-use rootbook_store::hash_all;
+use rootbook_protocol::{AssetList, Hash, Header, Leaf, OpenRecord, Subtree};
+use rootbook_store::hash_ranges;
 
 use crate::cells::{HEAD_BYTES, join};
 use crate::error::{HistoryError, require};
@@ -25,6 +25,8 @@ use crate::store::HistoryStore;
 
 /// A walk through a [`Cell`] hashes about this many entries again.
 const TWIG_ENTRIES: usize = 64;
+/// So many fill the lanes at every depth, and their hashes stay in the processor's cache.
+const TWIGS_AT_ONCE: usize = 32;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -58,20 +60,32 @@ impl Cell {
     ) -> Result<Self, HistoryError> {
         let leaves = leaves(&records, assets, prefix)?;
         let depth = prefix.depth() + (leaves.len() / TWIG_ENTRIES).max(1).ilog2() as usize;
-        let lanes = Lanes::fastest();
-        let hash = |twig| {
-            let under = &leaves[places_under(&leaves, twig)];
-            let (paths, value_hashes): (Vec<_>, Vec<_>) =
-                under.iter().map(|leaf| (leaf.path, leaf.value_hash)).unzip();
-            hash_all(lanes, &paths, &lanes.leaves(&paths, &value_hashes), depth as u32)
-        };
-        let twigs = Levels::over(&Vec::from_iter(prefix.at(depth).map(hash)));
+        let twigs = Levels::over(&subtrees_at(&leaves, prefix, depth));
         Ok(Self { prefix, records, leaves, twigs })
     }
 
     pub fn subtree(&self) -> Subtree {
         self.twigs.at(Prefix::ROOT)
     }
+}
+
+/// Each node at `depth` under `prefix`, whose `leaves` these are.
+pub(crate) fn subtrees_at(mut leaves: &[Leaf], prefix: Prefix, depth: usize) -> Vec<Subtree> {
+    let lanes = Lanes::fastest();
+    let mut subtrees = Vec::new();
+    for twigs in Vec::from_iter(prefix.at(depth)).chunks(TWIGS_AT_ONCE) {
+        let end = places_under(leaves, twigs[twigs.len() - 1]).end;
+        let under = leaves.split_off(..end).expect("that is one of their places");
+        let (paths, value_hashes): (Vec<_>, Vec<_>) =
+            under.iter().map(|leaf| (leaf.path, leaf.value_hash)).unzip();
+        let places = Vec::from_iter(twigs.iter().map(|&twig| places_under(under, twig)));
+        let ranges = places.iter().map(|places| (places.clone(), depth as u32));
+        let hashes = hash_ranges(lanes, &paths, &lanes.leaves(&paths, &value_hashes), ranges);
+        for (hash, places) in hashes.into_iter().zip(places) {
+            subtrees.push(Subtree { hash: Hash(hash), count: places.len() as u64 });
+        }
+    }
+    subtrees
 }
 
 pub(crate) fn places_under(leaves: &[Leaf], prefix: Prefix) -> std::ops::Range<usize> {
@@ -206,17 +220,23 @@ impl PastBatch {
 
     /// The entries under any prefix. The caller must check them against the header.
     pub async fn claimed_cell(self, prefix: Prefix) -> Result<Cell, HistoryError> {
-        let Shared { store, remembered, run, front, assets, .. } = &*self.0;
+        Cell::new(prefix, self.claimed_records(prefix).await?, &self.0.assets)
+    }
+
+    pub(crate) async fn claimed_records(
+        &self,
+        prefix: Prefix,
+    ) -> Result<Vec<OpenRecord>, HistoryError> {
+        let Shared { store, remembered, run, front, .. } = &*self.0;
         let read = || store.claimed_entries(*run, front.header().batch, prefix);
-        let records = match read().await {
+        match read().await {
             // What it remembers may have been merged into a larger block since.
             Err(failure) if failure.calls_for_another_copy() => {
                 remembered.forget();
-                read().await?
+                read().await
             }
-            records => records?,
-        };
-        Cell::new(prefix, records, assets)
+            records => records,
+        }
     }
 
     pub(crate) fn require_signed(

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use rootbook_hash::Lanes;
 use rootbook_protocol::{
-    Amount, Hash, Header, OpenRecord, Path, PathProof, Proof, ProofAnswer, Subtree, Tag,
+    Amount, Hash, Header, Leaf, OpenRecord, Path, PathProof, Proof, ProofAnswer, Subtree, Tag,
 };
+use rootbook_store::walk_among;
 
 use crate::error::HistoryError;
 use crate::levels::Levels;
@@ -25,14 +27,23 @@ pub struct Proven {
     pub record: Option<OpenRecord>,
 }
 
+/// Goes on from the node that `siblings` lead to from the root, whose `leaves` these are.
+pub(crate) fn walk_leaves(leaves: &[Leaf], path: &Path, mut siblings: Vec<Hash>) -> PathProof {
+    let (paths, value_hashes): (Vec<_>, Vec<_>) =
+        leaves.iter().map(|leaf| (leaf.path, leaf.value_hash)).unzip();
+    let depth = siblings.len() as u32;
+    let end = walk_among(Lanes::fastest(), (&paths, &value_hashes), path, depth, &mut siblings);
+    PathProof { siblings, end: end.map(|at| leaves[at]) }
+}
+
 impl Cell {
     /// Its walk starts at the cell's top.
     fn walk(&self, path: &Path) -> Proven {
         let mut siblings = vec![Hash::EMPTY; self.prefix.depth()];
         let (twig, _) = self.twigs.descend(path, &mut siblings);
         let leaves = &self.leaves[places_under(&self.leaves, twig)];
-        let mut walk = PathProof::through(leaves, path, twig.depth());
-        walk.siblings.splice(..0, siblings.split_off(self.prefix.depth()));
+        let mut walk = walk_leaves(leaves, path, siblings);
+        walk.siblings.drain(..self.prefix.depth());
         let place = self.leaves.binary_search_by_key(path, |leaf| leaf.path);
         Proven { walk, record: place.ok().map(|place| self.records[place]) }
     }

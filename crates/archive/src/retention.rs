@@ -39,6 +39,9 @@ pub struct Policy {
     /// Up to this, batches' own objects may go.
     own_objects_floor: BatchNumber,
     holds: BTreeMap<BatchNumber, Hold>,
+    /// The held batches that proof servers keep a copy of, for a crowd.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    served: BTreeSet<BatchNumber>,
     marks: Marks,
     /// The running time when a backup last finished. It decides nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -78,6 +81,9 @@ pub enum Command {
         term: Option<Term>,
     },
     Release(BatchNumber),
+    /// Only for a held batch, and it ends with the hold.
+    Serve(BatchNumber),
+    StopServing(BatchNumber),
     /// Only the first after each tick makes an edition.
     BackedUp,
     /// Records a gap: the growing run ends at `last`, and one starts at `base`, whose lasting
@@ -118,6 +124,10 @@ pub enum Refusal {
     Gone(BatchNumber),
     #[error("{} batches are held already, which is the limit", Policy::MOST_HOLDS)]
     TooManyHolds,
+    #[error("batch {0} is not pinned")]
+    NotHeld(BatchNumber),
+    #[error("{} pins are served already, which is the limit", Policy::MOST_SERVED)]
+    TooManyServed,
     #[error("another command has changed this meanwhile: run it again if it still stands")]
     Overtaken,
     #[error("the block that ends at batch {0} is not the next one")]
@@ -138,6 +148,7 @@ impl Command {
         match (self, other) {
             (Self::Keep { ms }, Self::Keep { ms: longer_ms }) => ms < longer_ms,
             (Self::Release(released), Self::Hold { batch, .. }) => released == batch,
+            (Self::Release(ended) | Self::StopServing(ended), Self::Serve(batch)) => ended == batch,
             _ => false,
         }
     }
@@ -193,6 +204,8 @@ impl Policy {
     pub const KEEP_ALL_MS: u64 = 365_250 * DAY_MS;
     /// Every edition lists them. This is one a day for 27 years.
     pub const MOST_HOLDS: usize = 10_000;
+    /// Each is a whole copy on every proof server.
+    pub const MOST_SERVED: usize = 16;
     pub(crate) const LONGEST_TICK_MS: u64 = 2 * HOUR_MS;
 
     /// `runs` are in order and apart, each has its base's snapshot, and the last is still growing.
@@ -206,6 +219,7 @@ impl Policy {
             merged: first.origin,
             own_objects_floor: first.base,
             holds: BTreeMap::new(),
+            served: BTreeSet::new(),
             marks: Marks::default(),
             backed_up_ms: None,
             bare_deltas: Vec::new(),
@@ -262,6 +276,8 @@ impl Policy {
             Command::Hold { batch, term } => self.hold(batch, term)?,
             Command::BackedUp => self.backed_up_ms = Some(self.running_ms),
             Command::Release(batch) => _ = self.holds.remove(&batch),
+            Command::Serve(batch) => self.serve(batch)?,
+            Command::StopServing(batch) => _ = self.served.remove(&batch),
             Command::NewRun { last, base } => self.start_run(last, base)?,
             Command::Tick { running_ms, stored } => self.tick(running_ms, stored)?,
             Command::Merged { from, to } if (from, to) == (self.merged, self.next_milestone()) => {
@@ -271,6 +287,7 @@ impl Policy {
             Command::RaiseFloor { to, ref snapshots } => self.raise_floor(to, snapshots)?,
             Command::Regain { ref backup, last } => self.regain(backup, last)?,
         }
+        self.served.retain(|batch| self.holds.contains_key(batch));
         let replaced = self.newest_aged(OWN_OBJECTS_MS).unwrap_or_default().min(self.merged);
         // A small block that the floor cuts must be whole to be merged, so it must stay mendable.
         let passed = self.floor().min(self.merged);
@@ -284,6 +301,16 @@ impl Policy {
             return Err(Refusal::TooManyHolds);
         }
         self.lengthen_hold(batch, term);
+        Ok(())
+    }
+
+    fn serve(&mut self, batch: BatchNumber) -> Result<(), Refusal> {
+        if !self.holds.contains_key(&batch) {
+            return Err(Refusal::NotHeld(batch));
+        } else if self.served.len() >= Self::MOST_SERVED && !self.served.contains(&batch) {
+            return Err(Refusal::TooManyServed);
+        }
+        self.served.insert(batch);
         Ok(())
     }
 
@@ -420,6 +447,10 @@ impl Policy {
     /// Each held batch, with the date that it stays until at least, or [`Term::FOR_EVER_MS`].
     pub fn hold_dates(&self) -> impl Iterator<Item = (BatchNumber, u64)> {
         self.holds.iter().map(|(&batch, hold)| (batch, Term::date_of(hold.term())))
+    }
+
+    pub fn served(&self) -> &BTreeSet<BatchNumber> {
+        &self.served
     }
 
     /// Those from the floor on, in order.

@@ -9,6 +9,7 @@ mod keys;
 mod max_rows;
 mod members;
 mod policy;
+mod serving;
 
 use rootbook_client::folder::{files, member as folder, membership, x509};
 

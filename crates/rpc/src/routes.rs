@@ -203,6 +203,8 @@ routes! {
     Pin: GET "/v1/pins/{batch}" => OPEN_AUDITOR | EXCHANGE;
     /// One slice of a kept batch
     PinSlice: GET "/v1/pins/{batch}/{slice}" => OPEN_AUDITOR | EXCHANGE;
+    /// Whether a proof server answers for a pinned batch from its own disk
+    Served: GET "/v1/served/{batch}" => EXCHANGE;
     /// Each asset's sum over a proof server's slices, at its latest batches
     Totals: GET "/v1/totals" => EXCHANGE | DESK_KEY;
     /// Which batches are in a proof server's own tree

@@ -5,9 +5,7 @@ use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof, Subtree};
 
 use crate::Error;
 use crate::fetch::Entries;
-use crate::prefetch::Prefetcher;
-use crate::prefix::digit;
-use crate::subtrees::{hash_all, hash_each};
+use crate::subtrees::{hash_all, walk_among};
 use crate::view::View;
 
 /// The siblings along a path, down to a node whose records were all read, and on among those.
@@ -92,24 +90,9 @@ fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<
         None => view.entries(grid.cells(level, above(level)))?,
     };
     let value_hashes = R::value_hashes(lanes, &records, assets)?;
-    let mut left = 0..paths.len();
-    if paths.len() > 1 {
-        // The siblings do not depend on one another, so all share the lanes.
-        let leaves = lanes.leaves(&paths, &value_hashes);
-        let (mut parts, mut depth) = (Vec::new(), grid.slice.depth + level);
-        while left.len() > 1 {
-            let zeros = paths[left.clone()].partition_point(|held| digit(held, depth, 1) == 0);
-            let halves = [left.start..left.start + zeros, left.start + zeros..left.end];
-            let taken = digit(path, depth, 1);
-            depth += 1;
-            parts.push((halves[1 - taken].clone(), depth));
-            left = halves[taken].clone();
-        }
-        let hashes = hash_each(lanes, &paths, &leaves, parts, &mut Prefetcher::default());
-        siblings.extend(hashes.into_iter().map(Hash));
-    }
-    let end =
-        left.next().map(|at| (Leaf { path: paths[at], value_hash: value_hashes[at] }, records[at]));
+    let depth = grid.slice.depth + level;
+    let end = walk_among(lanes, (&paths, &value_hashes), path, depth, &mut siblings)
+        .map(|at| (Leaf { path: paths[at], value_hash: value_hashes[at] }, records[at]));
     Ok(Walk { siblings, end, is_final: paths.len() > 1 })
 }
 

@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use rootbook_hash::{Digest, Lanes};
-use rootbook_protocol::{Hash, Path, Subtree};
+use rootbook_protocol::{Hash, Path, Subtree, ValueHash};
 
 use crate::prefetch::{CALL, Prefetcher};
 use crate::prefix::{PATH_BITS, digit, shared_bits};
@@ -32,6 +32,43 @@ pub fn hash_all(lanes: Lanes, paths: &[Path], leaves: &[Digest], depth: u32) -> 
     let whole = [(0..paths.len(), depth)];
     let hash = Hash(hash_each(lanes, paths, leaves, whole, &mut Prefetcher::default())[0]);
     Subtree { hash, count: paths.len() as u64 }
+}
+
+/// [`hash_each`], for leaves that are in the processor's cache.
+pub fn hash_ranges(
+    lanes: Lanes,
+    paths: &[Path],
+    leaves: &[Digest],
+    subtrees: impl IntoIterator<Item = (Range<usize>, u32)>,
+) -> Vec<Digest> {
+    hash_each(lanes, paths, leaves, subtrees, &mut Prefetcher::default())
+}
+
+/// Walks `path` down from the node at `depth` over some entries, whose paths rise. Adds the `siblings`,
+/// and gives the place of the entry that it ends on.
+pub fn walk_among(
+    lanes: Lanes,
+    (paths, value_hashes): (&[Path], &[ValueHash]),
+    path: &Path,
+    mut depth: u32,
+    siblings: &mut Vec<Hash>,
+) -> Option<usize> {
+    let mut left = 0..paths.len();
+    let mut parts = Vec::new();
+    while left.len() > 1 {
+        let zeros = paths[left.clone()].partition_point(|held| digit(held, depth, 1) == 0);
+        let halves = [left.start..left.start + zeros, left.start + zeros..left.end];
+        let taken = digit(path, depth, 1);
+        depth += 1;
+        parts.push((halves[1 - taken].clone(), depth));
+        left = halves[taken].clone();
+    }
+    if !parts.is_empty() {
+        // The siblings do not depend on one another, so all share the lanes.
+        let leaves = lanes.leaves(paths, value_hashes);
+        siblings.extend(hash_ranges(lanes, paths, &leaves, parts).into_iter().map(Hash));
+    }
+    left.next()
 }
 
 /// The hash of each subtree, which is given as a depth and a range of the leaves. No two overlap.

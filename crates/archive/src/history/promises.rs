@@ -24,8 +24,8 @@ const PADDING_BYTES: usize = 16 << 10;
 const READING_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Policy {
-    fn promises(&self) -> (u64, Vec<(BatchNumber, u64)>) {
-        (self.keep_ms(), self.hold_dates().collect())
+    fn promises(&self) -> (u64, Vec<(BatchNumber, u64)>, &BTreeSet<BatchNumber>) {
+        (self.keep_ms(), self.hold_dates().collect(), self.served())
     }
 
     /// The first command that `older` needs, and takes, to keep all that this one does.
@@ -35,6 +35,7 @@ impl Policy {
         }
         self.holds_longer_than(older)
             .map(|(batch, term)| Command::Hold { batch, term })
+            .chain(self.served().difference(older.served()).copied().map(Command::Serve))
             .find(|command| older.clone().apply(command).is_ok())
     }
 }

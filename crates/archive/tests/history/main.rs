@@ -1,5 +1,6 @@
 //! History in a store, against the plain model of a ledger.
 
+mod batch_file;
 mod busy_account;
 mod copying;
 mod editions;

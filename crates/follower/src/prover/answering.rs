@@ -139,10 +139,16 @@ async fn prove_at(
     // It may take long, so it gives up its places among the recent ones.
     *under_way = None;
     if let Some(pass) = large {
-        pass.move_to(&prover.large_past_requests)?;
+        let is_served = prover.past.served.pin(batch).is_some();
+        let past = &prover.large_past_requests;
+        pass.move_to(if is_served { &prover.large_served_requests } else { past })?;
     }
     let signed = Box::pin(prover.past_header(batch)).await?;
-    let answer = Box::pin(prover.past.prove(signed.header, tags.clone())).await?;
+    let served = Box::pin(prover.past.served.prove(batch, tags)).await?;
+    let answer = match served {
+        Some(answer) => answer,
+        None => Box::pin(prover.past.prove(signed.header, tags.clone())).await?,
+    };
     Ok(Answered { answer, signed, age: Age::Past })
 }
 

@@ -11,6 +11,7 @@ use tokio::sync::{OnceCell, watch};
 
 /// More than the provable roots, so that none of those displaces another.
 const SLOTS: u64 = 128;
+const PAST_SLOTS: u64 = 31;
 
 /// The cosignatures that a caller waits for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +84,7 @@ pub struct Attestations {
     transport: Transport,
     arrivals: watch::Receiver<u64>,
     slots: Vec<Mutex<Option<Slot>>>,
+    past_slots: Vec<Mutex<Option<PastSlot>>>,
     /// Those who wait for the same thing share a cell. One of them watches, and fills it.
     waits: Mutex<BTreeMap<Awaited, Weak<OnceCell<()>>>>,
 }
@@ -95,10 +97,34 @@ struct Slot {
     arrivals: u64,
 }
 
+struct PastSlot {
+    attestation: Arc<Attestation>,
+    announced: Option<Arc<Trust>>,
+}
+
 impl Attestations {
     pub fn new(store: CosignatureStore, trust: LiveTrust, transport: Transport) -> Self {
         let slots = (0..SLOTS).map(|_| Mutex::default()).collect();
-        Self { arrivals: store.changes(), store, trust, transport, slots, waits: Mutex::default() }
+        let past_slots = (0..PAST_SLOTS).map(|_| Mutex::default()).collect();
+        let arrivals = store.changes();
+        Self { arrivals, store, trust, transport, slots, past_slots, waits: Mutex::default() }
+    }
+
+    /// For a header from the store. A crowd at one such batch shares the counting and the encoding.
+    pub fn of_past(&self, attested: Attested) -> Arc<Attestation> {
+        let trust = self.trust.borrow().clone();
+        let announced = self.transport.roster_sync().announced();
+        let mut slot = self.past_slots[(attested.header.header.batch % PAST_SLOTS) as usize].lock();
+        let known = slot.take().filter(|known| {
+            Arc::ptr_eq(&known.attestation.trust, &trust)
+                && known.announced.as_ref().map(Arc::as_ptr) == announced.as_ref().map(Arc::as_ptr)
+                && known.attestation.attested == attested
+        });
+        let known = known.unwrap_or_else(|| PastSlot {
+            attestation: Arc::new(Attestation::new(attested, trust, announced.clone())),
+            announced,
+        });
+        slot.insert(known).attestation.clone()
     }
 
     /// Nothing has to clear the cache: each use holds it against all that it was made from.

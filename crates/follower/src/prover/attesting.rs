@@ -98,8 +98,7 @@ async fn past(
         cosignatures.sort_by_key(|one| (one.auditor, one.signature.0));
         cosignatures.dedup();
         let attested = Attested { header: signed, handovers: handovers.clone(), cosignatures };
-        let announced = prover.transport.roster_sync().announced();
-        let held = Arc::new(Attestation::new(attested, prover.trust.borrow().clone(), announced));
+        let held = prover.attestations.of_past(attested);
         if held.meets(wait.wanted) || Instant::now() >= wait.deadline {
             // Too few would tell the user that the auditors never signed.
             let is_short = !held.meets(wait.wanted) || !held.meets(Wanted::ByTrustFile);

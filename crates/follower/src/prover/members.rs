@@ -27,6 +27,9 @@ pub async fn handle(
             let chunks = prover.past.slice(parse(batch, "the batch")?, parse(slice, "the slice")?);
             Ok(reply::stream(chunks.await?))
         }
+        (Route::Served, [batch, ..]) => {
+            Ok(reply::json(&prover.past.served.state_of(parse(batch, "the batch")?).await))
+        }
         (Route::Held, _) => Ok(reply::json(&Held {
             batches: prover.reader.window(),
             saved: held::saved_batches(&prover).await,

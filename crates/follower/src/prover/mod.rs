@@ -11,7 +11,8 @@
 //!    server is up to date. That decides the answer's `stale` flag.
 //! 4. `routing` sends on the tags whose slices other servers hold, if there are any.
 //! 5. `Prover::prove` walks this server's own slices, on the same thread unless the list of tags is
-//!    long or the records are on disk. For an older batch, `past` reads the store instead.
+//!    long or the records are on disk. For an older batch, `past` reads the store instead, or
+//!    the local copy of a served pin.
 //! 6. `proving::checked` joins the walks, and verifies the proof as its user will.
 //! 7. `attesting` adds the root's header, and waits for its cosignatures. If the user asks, `cosigned`
 //!    goes back to the newest root that has them.
@@ -60,9 +61,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub use held::Held;
 use past::Past;
+pub use past::Serving;
 pub use server::LACKS_AN_AUDITOR;
 use server::{Prover, catching_up};
-pub use settings::{PastSettings, RoundSettings, RoutingSettings, Settings};
+pub use settings::{PastSettings, RoundSettings, RoutingSettings, ServedSettings, Settings};
 
 /// Runs a proof server until `shutdown`. It fails only if it cannot start.
 ///
@@ -149,7 +151,9 @@ pub async fn run(
         };
         let handovers = prover.handovers.keep_current(&prover.reader, &feed);
         let confirming = level::unmark_once_level(&host, &prover, &is_unconfirmed);
-        tokio::join!(catching_up, handovers, confirming, prover.totals.keep(&host, accepted_totals))
+        let totals = prover.totals.keep(&host, accepted_totals);
+        let pins = past::tend_served(&host, prover.past.clone(), settings.served);
+        tokio::join!(catching_up, handovers, confirming, totals, pins)
     };
     let answer_user = {
         // Each thread counts its own references, or every request would write to one cache line.

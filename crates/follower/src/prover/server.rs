@@ -59,6 +59,7 @@ pub struct Prover {
     pub large_requests: Arc<Gate>,
     pub large_waits: Arc<Gate>,
     pub large_past_requests: Arc<Gate>,
+    pub large_served_requests: Arc<Gate>,
     pub asset_lists: Arc<Gate>,
     pub root_waits: Gate,
     pub batch_wait: Duration,
@@ -132,6 +133,7 @@ impl Prover {
             large_requests: large("large requests"),
             large_waits: large("large checks that await auditors"),
             large_past_requests: large("large requests about past batches"),
+            large_served_requests: large("large requests about served pins"),
             asset_lists: large("lists of assets"),
             root_waits: Gate::new(settings.root_waits_at_once, "waits for roots"),
             batch_wait: Duration::from_millis(settings.batch_wait_ms),
@@ -360,7 +362,8 @@ impl Prover {
                 .clone()
                 .or_else(|| self.reader.is_damaged().then(|| DAMAGED.into()))
                 .or_else(|| self.lacks_an_auditor().then(|| LACKS_AN_AUDITOR.into()))
-                .or_else(|| self.shortage()),
+                .or_else(|| self.shortage())
+                .or_else(|| self.past.served.trouble()),
             largest_batch: Some(self.largest_batch),
             ..NodeStatus::new(name, Role::Prover, state)
         }

@@ -19,7 +19,7 @@ pub struct Settings {
     pub requests_at_once: usize,
     /// Of those, requests with bodies over 2 KiB, counted until their answers have been read. One
     /// as long as 1,000 tags takes a whole place, and a shorter one its share.
-    /// As many more may be waiting for cosignatures, as many for the store, and as many lists of assets unread.
+    /// As many more may be waiting for cosignatures, as many for the store, as many for served pins, and as many lists of assets unread.
     pub large_requests_at_once: usize,
     /// Checks and requests for roots that are waiting for a batch or for cosignatures. More get 503.
     /// One that waits costs only its connection, so this is three quarters of `limits.connections`.
@@ -31,6 +31,7 @@ pub struct Settings {
     /// which was made just in time needs nothing from the store.
     pub spare_roots: u8,
     pub past: PastSettings,
+    pub served: ServedSettings,
     pub rounds: RoundSettings,
     pub routing: RoutingSettings,
     pub limits: Limits,
@@ -51,6 +52,7 @@ impl Default for Settings {
             pinned_requests_at_once: 256,
             spare_roots: 16,
             past: PastSettings::default(),
+            served: ServedSettings::default(),
             rounds: RoundSettings::default(),
             routing: RoutingSettings::default(),
             limits: Limits::default(),
@@ -91,6 +93,23 @@ impl Default for PastSettings {
         let cells_per_request = const { NonZero::new(256).unwrap() };
         let cells_in_line = const { NonZero::new(512).unwrap() };
         Self { at_once, cells_per_request, cells_in_line, cache_mib: 64, wait_ms: 10_000 }
+    }
+}
+
+/// The room for pins that are served, each of which takes 55 bytes an entry on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServedSettings {
+    /// For all of them. One of 300 million entries takes 52. With 0, this server leaves them to others.
+    pub memory_mib: u64,
+    /// A copy is made only if this much of its size stays free, for the server's own tree. It is removed
+    /// once three quarters of that have gone.
+    pub spare_percent: u16,
+}
+
+impl Default for ServedSettings {
+    fn default() -> Self {
+        Self { memory_mib: 1_024, spare_percent: 50 }
     }
 }
 

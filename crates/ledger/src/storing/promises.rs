@@ -118,7 +118,7 @@ pub async fn spread(
     edition: u64,
 ) -> Result<(), Refusal> {
     let is_saved: fn(&Word) -> bool = match command {
-        Command::Hold { .. } => |word| word.is_saved,
+        Command::Hold { .. } | Command::Serve(_) => |word| word.is_saved,
         // A shorter one may be the way to room for the pins.
         Command::Keep { .. } => |word| word.is_retention_saved,
         _ => return Ok(()),

@@ -134,6 +134,7 @@ pub async fn obey(
 ) -> Result<Response, Refusal> {
     match command {
         Command::Keep { .. } | Command::Release(_) => {}
+        Command::Serve(_) | Command::StopServing(_) => {}
         Command::Hold { batch, .. } => {
             let mut stored = node.stored.watch();
             let storing = stored.wait_for(|&stored| stored >= Some(batch));

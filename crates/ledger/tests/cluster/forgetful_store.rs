@@ -27,7 +27,8 @@ async fn a_pin_and_a_longer_retention_outlast_a_put_back_with_or_without_a_resta
         cluster.trade(5).await;
         expect_all_stored(&cluster, &store).await;
         let earlier = store.copy();
-        for command in [HOLD, Command::Keep { ms: Policy::KEEP_ALL_MS }] {
+        let serve = Command::Serve(BatchNumber(3));
+        for command in [HOLD, Command::Keep { ms: Policy::KEEP_ALL_MS }, serve] {
             assert!(obeys(&cluster, open(&store).await.edition, &command).await);
         }
         if restarts {
@@ -41,6 +42,7 @@ async fn a_pin_and_a_longer_retention_outlast_a_put_back_with_or_without_a_resta
         let kept = open(&store).await;
         assert_eq!(Vec::from_iter(kept.policy.holds()), [(BatchNumber(3), None)]);
         assert_eq!(kept.policy.keep_ms(), Policy::KEEP_ALL_MS);
+        assert!(kept.policy.served().contains(&BatchNumber(3)));
 
         assert!(obeys(&cluster, kept.edition, &Command::Release(BatchNumber(3))).await);
         cluster.kill_all();

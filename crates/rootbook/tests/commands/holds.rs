@@ -213,3 +213,25 @@ fn a_restore_keeps_a_pin_that_only_the_disk_which_it_replaces_has() {
     shell.run("restore -c c").succeeds();
     assert_eq!(pinned(&shell, "-c c --offline"), json!([2]));
 }
+
+#[test]
+fn a_served_pin_is_on_every_servers_disk_once_the_command_returns_and_until_it_ends() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 1 --provers 2 --auditors 1 --slice-bits 2");
+    shell.configure("prover-2", "settings.served.memory_mib = 0");
+    shell.configure("prover-1", "settings.spare_roots = 0");
+    let _cluster = shell.up();
+    stream(&shell, 1..=110);
+    let has_copy = |node| shell.path(&format!("c/{node}/data/served-7")).exists();
+    let is_served = || shell.run("pins -c c --json").json(0)["pins"][0]["is_served"].clone();
+    for end in ["--serving", ""] {
+        let said = shell.run("pin -c c --batch 7 --serve").succeeds();
+        assert!(said.contains("It is served by prover-1.\n"), "{said}");
+        assert_eq!((has_copy("prover-1"), has_copy("prover-2")), (true, false));
+        assert_eq!(is_served(), true);
+        shell.run("prove -c c 1001 BTC --batch 7 --from prover-1").succeeds();
+        shell.run(&format!("unpin -c c --batch 7 {end}")).succeeds();
+        eventually("the copy goes", || !has_copy("prover-1"));
+        assert_eq!(is_served(), if end.is_empty() { Value::Null } else { json!(false) });
+    }
+}

@@ -79,6 +79,7 @@ const USUAL: &str = "
     ----O-E--- GET /v1/pins/7
     ----O-E--- GET /v1/pins/7/0
     ------E--D GET /v1/totals
+    ------E--- GET /v1/served/7
     ------E--- GET /v1/held
     ------E--- GET /v1/held/7
     ------E--- GET /v1/held-entries/7/0

@@ -10,15 +10,26 @@ use super::{Cosigned, Past, RECHECK_AFTER};
 
 impl Past {
     pub async fn cosignatures(self: &Arc<Self>, header: Header) -> Result<Cosigned, Refusal> {
-        match self.cosignatures.get(header.batch) {
-            Some((asked, cosigned)) if asked.elapsed() < RECHECK_AFTER => Ok(cosigned),
-            _ => {
-                self.in_turn(|past| async move { Ok(past.read_cosignatures(&header).await) }).await
-            }
+        if let Some(cosigned) = self.served.cosigned(&header).or_else(|| self.lately_read(&header))
+        {
+            return Ok(cosigned);
         }
+        self.in_turn(|past| async move {
+            // In a crowd, one who had an earlier turn has read them.
+            match past.lately_read(&header) {
+                Some(cosigned) => Ok(cosigned),
+                None => Ok(past.read_cosignatures(&header).await),
+            }
+        })
+        .await
     }
 
-    async fn read_cosignatures(&self, header: &Header) -> Cosigned {
+    fn lately_read(&self, header: &Header) -> Option<Cosigned> {
+        let (asked, cosigned) = self.cosignatures.get(header.batch)?;
+        (asked.elapsed() < RECHECK_AFTER).then_some(cosigned)
+    }
+
+    pub(super) async fn read_cosignatures(&self, header: &Header) -> Cosigned {
         let asked = Instant::now();
         let mut read =
             self.policy.history().unfounded(header.slicing).cosignatures(header.batch).await;

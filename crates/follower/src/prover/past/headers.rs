@@ -15,6 +15,9 @@ impl Past {
         if let Some(kept) = self.policy.at_hand() {
             run_of(&kept, batch)?;
         }
+        if let Some(pin) = self.served.pin(batch) {
+            return Ok(pin.signed);
+        }
         self.in_turn(|past| async move { past.header_in(&past.kept().await?, batch).await }).await
     }
 

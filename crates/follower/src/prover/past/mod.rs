@@ -12,6 +12,7 @@ mod holds;
 mod lately;
 mod moments;
 mod rebuilds;
+mod served;
 mod snapshots;
 
 use std::sync::Arc;
@@ -31,6 +32,8 @@ pub use self::changes::Listed;
 use self::lately::Lately;
 pub use self::moments::Place;
 use self::rebuilds::{CellKey, Line};
+use self::served::Served;
+pub use self::served::{Serving, tend as tend_served};
 use crate::prover::gate::Gate;
 use crate::prover::settings::{PastSettings, Settings};
 
@@ -58,6 +61,7 @@ pub struct Cosigned {
 }
 
 pub struct Past {
+    pub served: Served,
     workers: Arc<dyn Workers>,
     policy: RecentPolicy,
     reader: Reader,
@@ -99,6 +103,7 @@ impl Past {
         let turns = usize::from(settings.past.at_once.get());
         let cells = settings.past.cells_in_line.get();
         Arc::new(Self {
+            served: Served::new(host),
             workers: host.workers.clone(),
             policy: RecentPolicy::of(history),
             reader,

@@ -25,11 +25,13 @@ impl Past {
         time_ms: u64,
         later: SignedHeader,
     ) -> Result<Place, Refusal> {
+        if let Some(place) = self.known_place(self.policy.at_hand().as_ref(), time_ms) {
+            return Ok(place);
+        }
         self.in_turn(|past| async move {
             let kept = past.kept().await?;
-            let is_kept = |next: &SignedHeader| kept.policy.run_of(next.header.batch - 1).is_some();
-            if let Some(next) = past.moments.get(time_ms).filter(is_kept) {
-                return Ok(Place::UpTo(Box::new(next)));
+            if let Some(place) = past.known_place(Some(&kept), time_ms) {
+                return Ok(place);
             }
             let place = past.search(&kept, time_ms, later).await?;
             if let Place::UpTo(next) = &place {
@@ -38,6 +40,16 @@ impl Past {
             Ok(place)
         })
         .await
+    }
+
+    fn known_place(&self, kept: Option<&Kept>, time_ms: u64) -> Option<Place> {
+        let next = self.moments.get(time_ms)?;
+        let batch = next.header.batch - 1;
+        let is_kept = match kept {
+            Some(kept) => kept.policy.run_of(batch).is_some(),
+            None => self.served.pin(batch).is_some(),
+        };
+        is_kept.then(|| Place::UpTo(Box::new(next)))
     }
 
     async fn search(
@@ -89,6 +101,13 @@ impl Past {
             Ok(published) => Ok(published.signed),
             Err(error) => Err(self.explain(batch, error).await),
         }
+    }
+
+    /// `None` unless this server has accepted it, and can read it now.
+    pub(super) async fn header_after(&self, kept: &Kept, last: &Header) -> Option<Header> {
+        let newest = self.reader.newest()?.published().signed;
+        let newest = Some(newest).filter(|newest| newest.header.batch > last.batch)?;
+        Some(self.successor(kept, last, newest).await.ok()??.header)
     }
 
     /// A held batch outlasts the one after it, of which only the header is left.

@@ -15,6 +15,7 @@ mod past_crowds;
 mod ranges;
 mod refusals;
 mod rollback_answer;
+mod served;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;

@@ -18,13 +18,17 @@ use serde_json::json;
 use super::{Asker, AskerFlags, BatchFlags, calendar, describe};
 use crate::commands::ClusterFlag;
 use crate::commands::earlier_trust::published_by;
-use crate::output::{Output, harmless, time, with_causes};
+use crate::output::{Output, harmless, note, time, with_causes};
 
 const ROWS_AT_ONCE: usize = 16;
 
+/// For reasons that come from other machines.
+fn as_harmless(error: anyhow::Error) -> anyhow::Error {
+    anyhow!(harmless(&with_causes(&error)))
+}
+
 async fn change(cluster: &Control, command: Command) -> Result<Policy> {
-    // The reasons come from other machines.
-    cluster.change_policy(&command).await.map_err(|error| anyhow!(harmless(&with_causes(&error))))
+    cluster.change_policy(&command).await.map_err(as_harmless)
 }
 
 async fn policy_of(cluster: &Cluster) -> Result<Policy> {
@@ -92,6 +96,8 @@ struct Pinned {
     until_ms: u64,
     cosigners: usize,
     is_cosigned: bool,
+    /// Whether `pin --serve` is in force.
+    is_served: bool,
     trouble: Option<String>,
 }
 
@@ -115,6 +121,7 @@ impl Pinned {
             until_ms,
             cosigners: met.unwrap_or_else(|| files.newest.cosigners(header, cosignatures)),
             is_cosigned: met.is_some(),
+            is_served: false,
             trouble: None,
         }
     }
@@ -127,6 +134,7 @@ impl Pinned {
         let remark = match &self.trouble {
             Some(trouble) => format!("  {}", harmless(trouble)),
             None if !self.is_cosigned => "  too few in the store for a receipt".into(),
+            None if self.is_served => "  served".into(),
             None => String::new(),
         };
         let Self { batch, cosigners, .. } = self;
@@ -151,7 +159,9 @@ impl Pins {
             let mut cosigned = kept.store.cosignatures(batch).await;
             cosigned.found.retain(|one| one.is_about(&header) && one.is_signed());
             let trouble = cosigned.doubt.map(|doubt| doubt.to_string());
-            anyhow::Ok(Pinned { trouble, ..Pinned::new(&header, until_ms, &cosigned.found, files) })
+            let is_served = kept.policy.served().contains(&batch);
+            let row = Pinned::new(&header, until_ms, &cosigned.found, files);
+            anyhow::Ok(Pinned { trouble, is_served, ..row })
         });
         let rows: Vec<_> = rows.buffered(ROWS_AT_ONCE).try_collect().await?;
         let runs = kept.policy.runs().into_iter();
@@ -198,6 +208,9 @@ pub struct Pin {
     /// For how long from now, such as 90days or 7years. It never shortens a pin [default: until it is unpinned]
     #[arg(long, value_name = "PERIOD", value_parser = calendar::parse_period)]
     keep: Option<Span>,
+    /// Have the proof servers answer a crowd at this batch, each from a copy on its own disk. Waits until they do
+    #[arg(long)]
+    serve: bool,
 }
 
 impl Pin {
@@ -221,8 +234,18 @@ impl Pin {
                 harmless(&cause.to_string())
             ),
         };
-        let row = Pinned::new(&header, until_ms, &cosignatures, &files);
-        let text = format!("Pinned until {}.\n{}", row.until(), describe(&header));
+        let is_served = self.serve || policy.served().contains(&batch);
+        let row = Pinned { is_served, ..Pinned::new(&header, until_ms, &cosignatures, &files) };
+        let mut text = format!("Pinned until {}.", row.until());
+        if self.serve {
+            let ordered = change(&cluster, Command::Serve(batch)).await;
+            ordered.with_context(|| format!("batch {batch} is pinned, but not served"))?;
+            let progress =
+                |name: &str, percent| note(format_args!("{name} has copied {percent}%."));
+            let servers = cluster.until_served(batch, progress).await.map_err(as_harmless)?;
+            text += &format!(" It is served by {}.", servers.join(", "));
+        }
+        let text = format!("{text}\n{}", describe(&header));
         output.print(row, text)
     }
 }
@@ -233,18 +256,27 @@ pub struct Unpin {
     cluster: ClusterFlag,
     #[arg(long, value_name = "N")]
     batch: BatchNumber,
+    /// Only end `pin --serve`, which frees the proof servers' disks. The pin stays
+    #[arg(long)]
+    serving: bool,
 }
 
 impl Unpin {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let batch = self.batch;
         let cluster = self.cluster.control()?;
-        let is_held = policy_of(&cluster).await?.holds().any(|(held, _)| held == batch);
+        let before = policy_of(&cluster).await?;
+        let is_held = before.holds().any(|(held, _)| held == batch);
         ensure!(is_held, "nobody ordered batch {batch} pinned, or its pin has ended");
-        let fate = match change(&cluster, Command::Release(batch)).await?.run_of(batch) {
-            Some(_) => "It is kept as long as any other",
-            None => "It is past the retention, so it goes for good",
+        let command = if self.serving { Command::StopServing } else { Command::Release };
+        let fate = match change(&cluster, command(batch)).await?.run_of(batch) {
+            _ if self.serving => "not served. It stays pinned",
+            Some(_) => "unpinned. It is kept as long as any other",
+            None => "unpinned. It is past the retention, so it goes for good",
         };
-        output.print(json!({ "batch": batch }), format!("Batch {batch} is unpinned. {fate}."))
+        if before.served().contains(&batch) {
+            cluster.tell_servers_about(batch).await?;
+        }
+        output.print(json!({ "batch": batch }), format!("Batch {batch} is {fate}."))
     }
 }
