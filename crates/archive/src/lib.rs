@@ -16,7 +16,7 @@
 //! | Their bytes | `checksum`, `front`, `versions`, `part` |
 //! | Writing and reading each kind | `store`, `pacing`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
 //! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
-//! | Statements | `listed_changes`, `dates` |
+//! | Statements | `listed_changes`, `period_file`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep`, `reserve` |
 //! | Tending a store | `owner`, `verifying`, `keeper` |
 
@@ -48,6 +48,7 @@ mod pacing;
 mod packing;
 mod part;
 mod past_batch;
+mod period_file;
 mod prefix;
 mod proving;
 mod reach;
@@ -80,6 +81,7 @@ pub use names::{COPIES, Document, Layer, Life, Name, Traced};
 pub use owner::Owner;
 pub use pacing::Pace;
 pub use past_batch::{Cell, PastBatch};
+pub use period_file::{PeriodFile, PeriodOrder};
 pub use prefix::Prefix;
 pub use proving::Proven;
 pub use reach::UPLOADS_AT_ONCE;

@@ -79,21 +79,31 @@ pub fn decode(
     let mut reader = Reader::new(bytes);
     let mut versions = Vec::new();
     while !reader.rest().is_empty() {
-        let tag = Tag(reader.array()?);
-        let asset = reader.u16()?;
-        let count = read_varint(&mut reader)?;
-        if !is_wanted(&tag) {
-            (0..count).try_for_each(|_| skip_version(&mut reader))?;
-            continue;
-        }
-        let mut batch = first;
-        for _ in 0..count {
-            batch = batch.saturating_add(read_varint(&mut reader)?);
-            let record = OpenRecord { tag, asset, amount: read_amount(&mut reader)? };
-            versions.push(Version { batch, record });
-        }
+        decode_entry(&mut reader, first, &is_wanted, &mut versions)?;
     }
     Ok(versions)
+}
+
+#[inline]
+pub fn decode_entry(
+    reader: &mut Reader<'_>,
+    first: BatchNumber,
+    is_wanted: impl Fn(&Tag) -> bool,
+    versions: &mut Vec<Version>,
+) -> Result<(), DecodeError> {
+    let tag = Tag(reader.array()?);
+    let asset = reader.u16()?;
+    let count = read_varint(reader)?;
+    if !is_wanted(&tag) {
+        return (0..count).try_for_each(|_| skip_version(reader));
+    }
+    let mut batch = first;
+    for _ in 0..count {
+        batch = batch.saturating_add(read_varint(reader)?);
+        let record = OpenRecord { tag, asset, amount: read_amount(reader)? };
+        versions.push(Version { batch, record });
+    }
+    Ok(())
 }
 
 fn skip_version(reader: &mut Reader<'_>) -> Result<(), DecodeError> {

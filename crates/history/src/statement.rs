@@ -1,7 +1,7 @@
 //! Making accounts' statements. Those that are made together share every read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, thread};
+use std::io;
 
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join3};
@@ -14,6 +14,7 @@ use rootbook_protocol::{
 use rootbook_protocol::{ReceiptError, SigningKey, StatementError, Tag, Trust, Trusted, Vouched};
 
 use crate::error::PastError;
+use crate::every_core::try_map_on_every_core;
 use crate::past::Past;
 
 pub struct StatementOrder<'a> {
@@ -47,23 +48,33 @@ pub trait StatementSink: Send {
 struct End {
     batch: PastBatch,
     attested: Attested,
-    proven: BTreeMap<Path, Proven>,
+    judges: Vec<(Trust, Trusted)>,
 }
 
-impl End {
-    async fn prove(&mut self, mut paths: Vec<Path>) -> Result<(), HistoryError> {
-        paths.retain(|path| !self.proven.contains_key(path));
-        let proven = self.batch.prove(&paths).await?;
-        self.proven.extend(paths.into_iter().zip(proven));
-        Ok(())
-    }
+/// What all the statements of one order share.
+pub(crate) struct Setting<'a> {
+    pub order: &'a StatementOrder<'a>,
+    pub assets: Vec<Asset>,
+    ends: [End; 2],
+}
 
-    fn receipt(&mut self, credential: &Credential, assets: &[Asset]) -> JointReceipt {
-        let paths = assets.iter().map(|asset| credential.tag(asset).path());
-        let take = |path| self.proven.remove_entry(&path).expect("each asset has been proved");
-        let answer = self.batch.answer_from(paths.map(take).collect());
-        JointReceipt::new(credential, assets, answer, self.attested.clone())
+impl Setting<'_> {
+    /// The opening one and the closing one.
+    pub fn batches(&self) -> [&PastBatch; 2] {
+        self.ends.each_ref().map(|end| &end.batch)
     }
+}
+
+/// Adds those of `paths` that are not `proven` yet.
+async fn prove_more(
+    batch: &PastBatch,
+    mut paths: Vec<Path>,
+    proven: &mut BTreeMap<Path, Proven>,
+) -> Result<(), HistoryError> {
+    paths.retain(|path| !proven.contains_key(path));
+    let more = batch.prove(&paths).await?;
+    proven.extend(paths.into_iter().zip(more));
+    Ok(())
 }
 
 /// Those of `files` that pass an end's signatures, which are checked once for all its statements.
@@ -88,7 +99,7 @@ fn first_to_pass<T>(
 }
 
 /// One account's statement, while it is made.
-struct Draft<'a> {
+pub(crate) struct Draft<'a> {
     credential: &'a Credential,
     /// These two have one for each asset.
     tags: &'a [Tag],
@@ -96,13 +107,72 @@ struct Draft<'a> {
     list: ChangeList,
 }
 
-impl Draft<'_> {
+impl<'a> Draft<'a> {
+    pub fn open(
+        Setting { order, assets, .. }: &Setting,
+        credential: &'a Credential,
+        tags: &'a [Tag],
+        balances: &'a [Amount],
+        sink: &mut impl StatementSink,
+    ) -> Result<Self, PastError> {
+        let opening = &Balance::listed(assets.iter().copied().zip(balances.iter().copied()));
+        let account = credential.account();
+        sink.open(&Heading { account, period: &order.period, assets, opening })?;
+        Ok(Self { credential, tags, balances, list: ChangeList::default() })
+    }
+
+    pub fn extend(
+        &mut self,
+        changes: &[Change],
+        sink: &mut impl StatementSink,
+    ) -> Result<(), PastError> {
+        extend(&mut self.list, changes, sink)
+    }
+
     /// A past proof reads a whole cell, so of all the ledger's assets only those in use get one.
-    fn used(&self, assets: &[Asset]) -> Vec<Asset> {
-        let is_used =
-            |(asset, balance): &(&Asset, &Amount)| !balance.is_zero() || self.list.names(asset);
-        let used = Vec::from_iter(assets.iter().zip(self.balances).filter(is_used).map(|it| *it.0));
-        if used.is_empty() { vec![assets[0]] } else { used }
+    fn to_prove(&self, Setting { order, assets, .. }: &Setting) -> (Vec<Asset>, Vec<Path>) {
+        let is_used = |&place: &usize| {
+            !order.assets.is_empty()
+                || !self.balances[place].is_zero()
+                || self.list.names(&assets[place])
+        };
+        let mut used = Vec::from_iter((0..assets.len()).filter(is_used));
+        if used.is_empty() {
+            used.push(0);
+        }
+        used.into_iter().map(|place| (assets[place], self.tags[place].path())).unzip()
+    }
+
+    /// `walks` has those of some paths at the opening, which is end 0, or at the closing. Gives the
+    /// number of changes.
+    pub fn close(
+        self,
+        setting: &Setting,
+        walks: impl Fn(usize, &[Path]) -> Result<Vec<Proven>, PastError>,
+        sink: &mut impl StatementSink,
+    ) -> Result<u64, PastError> {
+        let (proved, paths) = self.to_prove(setting);
+        let receipt = |end: usize| {
+            let End { batch, attested, .. } = &setting.ends[end];
+            let answer =
+                batch.answer_from(paths.iter().copied().zip(walks(end, &paths)?).collect());
+            Ok::<_, PastError>(JointReceipt::new(
+                self.credential,
+                &proved,
+                answer,
+                attested.clone(),
+            ))
+        };
+        let receipts = [receipt(0)?, receipt(1)?];
+        let statement = self.sign(setting.order, &setting.assets, receipts);
+        // This also holds what the blocks gave against the proofs.
+        first_to_pass(&setting.ends[0].judges, |(_, opening)| {
+            first_to_pass(&setting.ends[1].judges, |(trust, closing)| {
+                statement.verify_between(opening, closing, trust)
+            })
+        })?;
+        sink.close(&statement)?;
+        Ok(statement.changes.count())
     }
 
     fn sign(
@@ -132,29 +202,25 @@ impl Draft<'_> {
 }
 
 impl Past {
-    /// One for each of these distinct accounts, each to its own sink.
-    pub async fn statements(
+    pub(crate) async fn setting<'a>(
         &self,
-        order: &StatementOrder<'_>,
-        credentials: &[Credential],
-        sinks: &mut [impl StatementSink],
-    ) -> Result<(), PastError> {
-        assert_eq!(credentials.len(), sinks.len());
-        let period = &order.period;
-        let (kept, run) = self.run_through(period.opening.batch, period.closing.batch).await?;
-        let (mut opening, mut closing) = try_join(
-            self.end(&period.opening, order.opening_files),
-            self.end(&period.closing, order.files),
-        )
-        .await?;
+        order: &'a StatementOrder<'a>,
+    ) -> Result<Setting<'a>, PastError> {
+        let read = |header: &'a Header, files| {
+            try_join(self.open(header), self.attested(header.batch, files))
+        };
+        let Period { opening, closing, .. } = &order.period;
+        let ((opening, mut opening_attested), (closing, attested)) =
+            try_join(read(opening, order.opening_files), read(closing, order.files)).await?;
         if order.mandate.is_some() {
             // A delegate's certificates are under the closing batch's key, which these lead to.
-            opening.attested.handovers.clone_from(&closing.attested.handovers);
+            opening_attested.handovers.clone_from(&attested.handovers);
         }
-        let closing_judges =
-            judges(order.files, &closing.attested).map_err(StatementError::Closing)?;
-        let opening_judges =
-            judges(order.opening_files, &opening.attested).map_err(StatementError::Opening)?;
+        let end =
+            |batch, attested, files| Ok(End { judges: judges(files, &attested)?, batch, attested });
+        let closing = end(closing, attested, order.files).map_err(StatementError::Closing)?;
+        let opening =
+            end(opening, opening_attested, order.opening_files).map_err(StatementError::Opening)?;
         let assets = match order.assets {
             [] => closing.batch.assets().names(),
             named => Vec::from_iter(BTreeSet::from_iter(named.iter().copied())),
@@ -162,6 +228,21 @@ impl Past {
         if assets.is_empty() {
             return Err(PastError::NoSuchBatch("of that period has any asset: name one".into()));
         }
+        Ok(Setting { order, assets, ends: [opening, closing] })
+    }
+
+    /// One for each of these distinct accounts, each to its own sink. Gives each one's number of changes.
+    pub async fn statements(
+        &self,
+        order: &StatementOrder<'_>,
+        credentials: &[Credential],
+        sinks: &mut [impl StatementSink],
+    ) -> Result<Vec<u64>, PastError> {
+        assert_eq!(credentials.len(), sinks.len());
+        let period = &order.period;
+        let (kept, run) = self.run_through(period.opening.batch, period.closing.batch).await?;
+        let setting = &self.setting(order).await?;
+        let assets = &setting.assets;
         let tags = credentials.iter().flat_map(|one| assets.iter().map(|asset| one.tag(asset)));
         let tags = Vec::from_iter(tags);
         let balances = kept.store.claimed_balances(run, period.opening.batch, &tags).await;
@@ -172,18 +253,15 @@ impl Past {
         for ((credential, sink), (tags, balances)) in
             credentials.iter().zip(&mut *sinks).zip(shares)
         {
-            let opening = &Balance::listed(assets.iter().copied().zip(balances.iter().copied()));
-            sink.open(&Heading {
-                account: credential.account(),
-                period,
-                assets: &assets,
-                opening,
-            })?;
-            drafts.push(Draft { credential, tags, balances, list: ChangeList::default() });
+            drafts.push(Draft::open(setting, credential, tags, balances, sink)?);
         }
+        let mut proven = [BTreeMap::new(), BTreeMap::new()];
         let mut prove = async |paths: Vec<Path>| {
-            let proven = try_join(opening.prove(paths.clone()), closing.prove(paths)).await;
-            self.explained(period, proven).await
+            let [opening, closing] = setting.batches();
+            let [at_opening, at_closing] = &mut proven;
+            let opening = prove_more(opening, paths.clone(), at_opening);
+            let both = try_join(opening, prove_more(closing, paths, at_closing)).await;
+            self.explained(period, both).await
         };
         let lists = drafts.iter_mut().map(|draft| &mut draft.list);
         let listing = self.list(period, &tags, lists.zip(&mut *sinks).collect());
@@ -192,30 +270,13 @@ impl Past {
             |(_, balance): &(_, &Amount)| !order.assets.is_empty() || !balance.is_zero();
         let needed = tags.iter().zip(&balances).filter(is_needed).map(|(tag, _)| tag.path());
         try_join(prove(needed.collect()), listing).await?;
-        let proved_of = |draft: &Draft| match order.assets {
-            [] => draft.used(&assets),
-            _ => assets.clone(),
-        };
-        let mut paths = Vec::new();
-        for draft in &drafts {
-            paths.extend(proved_of(draft).iter().map(|asset| draft.credential.tag(asset).path()));
-        }
-        prove(paths).await?;
+        prove(drafts.iter().flat_map(|draft| draft.to_prove(setting).1).collect()).await?;
 
-        for (draft, sink) in drafts.into_iter().zip(sinks) {
-            let proved = proved_of(&draft);
-            let receipts =
-                [&mut opening, &mut closing].map(|end| end.receipt(draft.credential, &proved));
-            let statement = draft.sign(order, &assets, receipts);
-            // This also holds what the blocks gave against the proofs.
-            first_to_pass(&opening_judges, |(_, opening)| {
-                first_to_pass(&closing_judges, |(trust, closing)| {
-                    statement.verify_between(opening, closing, trust)
-                })
-            })?;
-            sink.close(&statement)?;
-        }
-        Ok(())
+        let walks = |end: usize, paths: &[Path]| {
+            Ok(paths.iter().map(|path| proven[end][path].clone()).collect())
+        };
+        let close = |(draft, sink): (Draft, _)| draft.close(setting, walks, sink);
+        try_map_on_every_core(drafts.into_iter().zip(sinks), close)
     }
 
     /// Adds `key`'s signature to a statement that has verified, if this history gives the very same.
@@ -265,12 +326,6 @@ impl Past {
         }
     }
 
-    async fn end(&self, header: &Header, files: &TrustFiles) -> Result<End, PastError> {
-        let (batch, attested) =
-            try_join(self.open(header), self.attested(header.batch, files)).await?;
-        Ok(End { batch, attested, proven: BTreeMap::new() })
-    }
-
     /// Each account has an equal share of the tags.
     async fn list(
         &self,
@@ -285,7 +340,9 @@ impl Past {
             let each = tags.len() / accounts.len();
             let mut by_account = vec![Vec::new(); accounts.len()];
             lines.into_iter().for_each(|(place, change)| by_account[place / each].push(change));
-            extend_on_every_core(&mut accounts, &by_account)?;
+            // Hashing and writing lines is most of the work in bulk.
+            let shares = accounts.iter_mut().zip(&by_account);
+            try_map_on_every_core(shares, |((list, sink), changes)| extend(list, changes, *sink))?;
         }
         Ok(())
     }
@@ -302,26 +359,11 @@ impl Past {
     }
 }
 
-/// Hashing and writing lines is most of the work in bulk.
-fn extend_on_every_core(
-    accounts: &mut [(&mut ChangeList, &mut impl StatementSink)],
-    changes: &[Vec<Change>],
-) -> Result<(), PastError> {
-    let each = accounts.len().div_ceil(thread::available_parallelism().map_or(1, usize::from));
-    thread::scope(|scope| {
-        let shares = accounts.chunks_mut(each).zip(changes.chunks(each));
-        let threads = shares.map(|(accounts, changes)| scope.spawn(|| extend(accounts, changes)));
-        Vec::from_iter(threads).into_iter().try_for_each(|it| it.join().expect("no sink panics"))
-    })
-}
-
 fn extend(
-    accounts: &mut [(&mut ChangeList, &mut impl StatementSink)],
-    changes: &[Vec<Change>],
+    list: &mut ChangeList,
+    changes: &[Change],
+    sink: &mut impl StatementSink,
 ) -> Result<(), PastError> {
-    for ((list, sink), changes) in accounts.iter_mut().zip(changes) {
-        changes.iter().try_for_each(|change| list.push(change)).map_err(StatementError::from)?;
-        sink.push(changes)?;
-    }
-    Ok(())
+    changes.iter().try_for_each(|change| list.push(change)).map_err(StatementError::from)?;
+    Ok(sink.push(changes)?)
 }

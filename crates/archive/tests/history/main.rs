@@ -14,6 +14,7 @@ mod ledger;
 mod mending;
 mod pacing;
 mod papers;
+mod period_file;
 mod power_cuts;
 mod reading;
 mod regaining;

@@ -1,7 +1,7 @@
 //! Statements from every kind of object, against the differences between the model's own states.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use rootbook_archive::{Command, History, Level, Name, Policy};
 use rootbook_history::{Heading, Past, PastError, StatementOrder, StatementSink};
@@ -32,6 +32,22 @@ impl StatementSink for Kept {
     fn close(&mut self, statement: &AccountStatement) -> io::Result<()> {
         self.statement = Some(statement.clone());
         Ok(())
+    }
+}
+
+struct Shared<'a>(&'a Mutex<Kept>);
+
+impl StatementSink for Shared<'_> {
+    fn open(&mut self, heading: &Heading) -> io::Result<()> {
+        self.0.lock().unwrap().open(heading)
+    }
+
+    fn push(&mut self, changes: &[Change]) -> io::Result<()> {
+        self.0.lock().unwrap().push(changes)
+    }
+
+    fn close(&mut self, statement: &AccountStatement) -> io::Result<()> {
+        self.0.lock().unwrap().close(statement)
     }
 }
 
@@ -81,8 +97,16 @@ async fn check(
         files: &trust.clone().into(),
         opening_files: &trust.clone().into(),
     };
-    past.statements(&order, &credentials, &mut sinks).await?;
-    for (credential, kept) in credentials.iter().zip(&sinks) {
+    let counts = past.statements(&order, &credentials, &mut sinks).await?;
+    // Some accounts are then too busy for the copy.
+    let copy = past.copy_period(&order, &std::env::temp_dir()).await?.with_accounts_of(200);
+    let copied = Vec::from_iter((0..accounts).map(|_| Mutex::default()));
+    let sink_for = |place: usize| Shared(&copied[place]);
+    assert_eq!(copy.statements(&credentials, sink_for).await?, counts);
+    for ((credential, kept), copied) in credentials.iter().zip(&sinks).zip(&copied) {
+        let copied = copied.lock().unwrap();
+        assert_eq!(copied.changes, kept.changes);
+        assert_eq!(format!("{:?}", copied.statement), format!("{:?}", kept.statement));
         assert_eq!(kept.changes, differences(ledger, credential, &period));
         let vouched = kept.statement.as_ref().unwrap().verify(trust, trust).unwrap();
         assert_eq!((vouched.period, vouched.all_assets), (period, assets.is_empty()));

@@ -135,10 +135,18 @@ fn statements_match_the_books_over_midnights_idle_months_and_changes_of_clocks()
     shell.write("accounts.csv", "account\n1001\nnobody\n1001\n=1+1\n");
     let bulk = "--accounts accounts.csv --from-batch 0 --out many --at-once 2 --json";
     assert_eq!(run(bulk).json(0)["statements"], 3);
+    run("--accounts accounts.csv --from-batch 0 --out copied --scratch .").succeeds();
+    let printed = run("--accounts accounts.csv --from-batch 0 --out -").succeeds();
+    assert_eq!(printed.lines().count(), 3);
     for (account, number) in ["1001", "nobody", "=1+1"].into_iter().zip(1..) {
         let alone = run(&format!("{account} --from-batch 0")).succeeds();
         assert_eq!(shell.read(&format!("many/{number:08}.json")), alone);
+        assert_eq!(shell.read(&format!("copied/{number:08}.json")), alone);
+        let alone = run(&format!("{account} --from-batch 0 --json")).succeeds();
+        assert!(printed.lines().any(|line| line == alone.trim_end()));
     }
+    assert_eq!(shell.read("copied/index.csv"), shell.read("many/index.csv"));
+    run("--accounts accounts.csv --from-batch 0 --out - --scratch absent").fails_with("absent");
     assert!(shell.read("many/index.csv").ends_with("\"'=1+1\",00000003.json,11\n"));
     run(bulk).fails_with("cannot make the folder");
 

@@ -57,6 +57,9 @@ pub struct Load {
     #[arg(long, value_name = "PERCENT", default_value_t = Self::KESTREL.old_roots)]
     #[arg(value_parser = percent())]
     pub old_roots: u8,
+    /// Have every proof name this one batch, however old, as a crowd at a published audit does
+    #[arg(long, value_name = "N", requires = "proofs_only", conflicts_with = "old_roots")]
+    pub batch: Option<BatchNumber>,
     /// The share of proofs for an account that does not exist
     #[arg(long, value_name = "PERCENT", default_value_t = Self::KESTREL.strangers)]
     #[arg(value_parser = percent())]
@@ -141,6 +144,7 @@ impl Load {
         flat_out: false,
         servers: Vec::new(),
         old_roots: 50,
+        batch: None,
         strangers: 5,
         connections: None,
         new_connections: false,

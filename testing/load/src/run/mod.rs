@@ -88,7 +88,8 @@ impl Run {
             recipe.write(cluster.path())?;
         }
         let ahead = if load.proofs_only { proofs_only::MODEL_LEAD } else { 0 };
-        let replay = move || recipe.replay(head.batch, ahead).map(|model| (model, recipe));
+        let (modelled, ahead) = load.batch.map_or((head.batch, ahead), |batch| (batch, 0));
+        let replay = move || recipe.replay(modelled, ahead).map(|model| (model, recipe));
         let (model, recipe) = tokio::task::spawn_blocking(replay).await??;
         let oracle = match load.proofs_only {
             true => Oracle::of_others_batches(model, cluster.trust()?),
@@ -118,9 +119,9 @@ impl Run {
             stop: CancellationToken::new(),
         });
         let _stop = shared.stop.clone().drop_guard();
-        if shared.load.proofs_only {
+        if shared.load.proofs_only && shared.load.batch.is_none() {
             proofs_only::start(&shared, recipe);
-        } else {
+        } else if !shared.load.proofs_only {
             let watching = watch_nodes(shared.clone(), transport);
             tokio::spawn(shared.stop.clone().run_until_cancelled_owned(watching));
             exchange.warm_up();

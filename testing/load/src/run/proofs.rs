@@ -293,6 +293,7 @@ impl Users {
             let oldest = oldest_provable(expected).min(newest);
             oldest + random.below(newest - oldest + 1)
         });
+        let batch = load.batch.or(batch);
         let first = slot - slot % SLOTS_AN_ACCOUNT;
         let slots =
             if load.whole_checks { first..=first + (SLOTS_AN_ACCOUNT - 1) } else { slot..=slot };

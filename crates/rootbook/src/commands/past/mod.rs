@@ -149,8 +149,9 @@ impl Asker {
             Identity::Desk(desk) => return desk.credentials(accounts, header).await,
             Identity::Auditor { .. } => bail!("--auditor takes the account's --proof-key"),
         };
-        let issue = |account| Credential::issue(self.trust.ledger, &secret, account, &key);
-        Ok(accounts.iter().cloned().map(issue).collect())
+        let ledger = self.trust.ledger;
+        let issue = |account| Ok(Credential::issue(ledger, &secret, account, &key));
+        rootbook_history::try_map_on_every_core(accounts.iter().cloned(), issue)
     }
 
     /// An auditor answers only from the history that it has accepted, whatever the relays now serve.

@@ -1,61 +1,61 @@
-//! `statement --accounts`: a folder of statements, from few passes over the history.
+//! `statement --accounts`: statements for many accounts, which share their reads of the history.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rootbook_books::{Accounts, Columns, Input};
 use rootbook_history::StatementOrder;
+use rootbook_protocol::Account;
 use serde_json::json;
 
+use super::folder::{Folder, INDEX};
+use super::lines::Lines;
 use super::writer::{Format, Writer};
 use crate::commands::past::Asker;
 use crate::input::{in_file, name_of};
-use crate::listing::{Cell, ListingFlags, Row};
-use crate::output::{Output, counted};
+use crate::output::{Output, counted, note};
 
 /// With 200 assets that is 40,000 accounts.
 const TAGS_AT_ONCE: u32 = 8_000_000;
 /// However few assets there are, an account's lines and proofs take as much room as this many tags.
 const FEWEST_TAGS: u32 = 200;
 const SORTING_BYTES: usize = 256 << 20;
-const INDEX: &str = "index.csv";
-const INDEX_COLUMNS: [&str; 3] = ["account", "file", "changes"];
+/// From a local copy, whose statements take memory only while each is made.
+const COPIED_AT_ONCE: usize = 1 << 16;
+/// A shorter statement from a local copy is written in one piece.
+const HELD_BYTES: usize = 1 << 20;
 
 pub struct Job<'a> {
     pub accounts: &'a Path,
     pub columns: Columns,
-    pub folder: &'a Path,
+    /// A new folder, or `-`.
+    pub out: &'a Path,
     pub format: Format,
     pub at_once: Option<u32>,
+    pub scratch: Option<&'a Path>,
 }
 
-/// It is open only while it is written to, since there are more of them than descriptors.
-struct Unfinished(PathBuf);
+/// The accounts, each once.
+struct Groups<I> {
+    rest: I,
+    waiting: Vec<Account>,
+}
 
-impl Write for Unfinished {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        File::options().append(true).create(true).mode(0o600).open(&self.0)?.write(bytes)
+impl<I: Iterator<Item = Result<Vec<Account>>>> Groups<I> {
+    fn has_over(&mut self, count: usize) -> Result<bool> {
+        while self.waiting.len() <= count
+            && let Some(more) = self.rest.next()
+        {
+            self.waiting.extend(more?);
+        }
+        Ok(self.waiting.len() > count)
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    fn next(&mut self, most: usize) -> Result<Option<Vec<Account>>> {
+        let count = if self.has_over(most)? { most } else { self.waiting.len() };
+        Ok((count > 0).then(|| self.waiting.drain(..count).collect()))
     }
-}
-
-/// One call for the whole file system, where a sync of each file would take as long as making it.
-#[cfg(target_os = "linux")]
-fn sync_all_in(folder: &Path) -> io::Result<()> {
-    Ok(rustix::fs::syncfs(File::open(folder)?)?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn sync_all_in(_: &Path) -> io::Result<()> {
-    rustix::fs::sync();
-    Ok(())
 }
 
 impl Job<'_> {
@@ -65,53 +65,63 @@ impl Job<'_> {
         order: &StatementOrder<'_>,
         output: Output,
     ) -> Result<ExitCode> {
+        let is_printed = self.out == Path::new("-");
+        ensure!(
+            !is_printed || (self.format == Format::Json && self.at_once.is_none()),
+            "`--out -` prints JSON Lines from one pass, so it takes neither CSV nor --at-once"
+        );
+        let scratch = &self.scratch.map_or_else(std::env::temp_dir, PathBuf::from);
         let blame = |error: rootbook_books::Error| in_file(error.into(), self.accounts);
         let input = Input::open(self.accounts).with_context(|| name_of(self.accounts))?;
-        let gather = |all: Accounts| all.gather(0, &std::env::temp_dir(), SORTING_BYTES);
-        let mut holders = Accounts::read(input.with_columns(self.columns.clone()))
-            .and_then(gather)
+        let holders = Accounts::read(input.with_columns(self.columns.clone()))
+            .and_then(|all| all.gather(0, scratch, SORTING_BYTES))
             .map_err(blame)?;
-        let made = DirBuilder::new().mode(0o700).create(self.folder);
-        made.with_context(|| format!("cannot make the folder {}", self.folder.display()))?;
-        let mut index = ListingFlags::to(self.folder.join(INDEX)).start(&INDEX_COLUMNS)?;
+        let rest =
+            holders.map(|some| Ok(some.map_err(blame)?.into_iter().map(|it| it.account).collect()));
+        let mut groups = Groups { rest, waiting: Vec::new() };
+        let closing = &order.period.closing;
 
-        let fitting = TAGS_AT_ONCE / order.period.closing.asset_count.max(FEWEST_TAGS);
-        let at_once = self.at_once.unwrap_or(fitting) as usize;
-        // An account may be any text, so it makes no file name.
-        let name = |number: u64| format!("{number:08}.{}", self.format.extension());
-        let unfinished = |number| self.folder.join(name(number) + ".unfinished");
-        let mut waiting = Vec::new();
-        let mut count = 0;
-        loop {
-            while waiting.len() < at_once
-                && let Some(more) = holders.next()
-            {
-                waiting.extend(more.map_err(blame)?.into_iter().map(|holder| holder.account));
+        if is_printed {
+            let copy = asker.past.copy_period(order, scratch).await?;
+            let lines = Lines::default();
+            let writer = |_| Writer::new(Format::Json, lines.line(), HELD_BYTES).on_one_line(true);
+            let mut count = 0;
+            while let Some(accounts) = groups.next(COPIED_AT_ONCE)? {
+                let credentials = asker.credentials(&accounts, closing).await?;
+                count += copy.statements(&credentials, writer).await?.len() as u64;
             }
-            if waiting.is_empty() {
-                break;
-            }
-            let accounts = Vec::from_iter(waiting.drain(..at_once.min(waiting.len())));
-            let credentials = asker.credentials(&accounts, &order.period.closing).await?;
-            let writer = |number| Writer::new(self.format, Unfinished(unfinished(number)), 0);
-            let mut writers = Vec::from_iter((count + 1..).take(credentials.len()).map(writer));
-            asker.past.statements(order, &credentials, &mut writers).await?;
-            sync_all_in(self.folder).context("cannot write the statements")?;
-            for (credential, writer) in credentials.iter().zip(writers) {
-                count += 1;
-                let renamed = fs::rename(unfinished(count), self.folder.join(name(count)));
-                renamed.context("cannot write the statement")?;
-                let account = Cell::Text(credential.account().as_str());
-                let cells = [account, Cell::Ours(name(count)), Cell::Count(writer.changes())];
-                index.write_row(Row { columns: &INDEX_COLUMNS, cells: &cells })?;
-            }
+            note(format_args!("Printed {}.", counted(count, "statement", "statements")));
+            return Ok(ExitCode::SUCCESS);
         }
-        index.finish()?;
+
+        let mut folder = Folder::make(self.out, self.format)?;
+        let fitting = TAGS_AT_ONCE / closing.asset_count.max(FEWEST_TAGS);
+        let at_once = self.at_once.unwrap_or(fitting) as usize;
+        let is_copied =
+            self.at_once.is_none() && (self.scratch.is_some() || groups.has_over(at_once)?);
+        let copy = match is_copied {
+            true => Some(asker.past.copy_period(order, scratch).await?),
+            false => None,
+        };
+        while let Some(accounts) = groups.next(if is_copied { COPIED_AT_ONCE } else { at_once })? {
+            let credentials = asker.credentials(&accounts, closing).await?;
+            let files = folder.next_files(accounts.len())?;
+            let writer = |place: usize, held| Writer::new(self.format, files[place].clone(), held);
+            let counts = match &copy {
+                Some(copy) => copy.statements(&credentials, |it| writer(it, HELD_BYTES)).await?,
+                None => {
+                    let writers = &mut Vec::from_iter((0..files.len()).map(|it| writer(it, 0)));
+                    asker.past.statements(order, &credentials, writers).await?
+                }
+            };
+            folder.add(accounts.iter().zip(counts))?;
+        }
+        let count = folder.finish()?;
         let text = format!(
             "Wrote {} to {}. {INDEX} says whose each is.",
             counted(count, "statement", "statements"),
-            self.folder.display()
+            self.out.display()
         );
-        output.print(json!({ "out": self.folder.to_string_lossy(), "statements": count }), text)
+        output.print(json!({ "out": self.out.to_string_lossy(), "statements": count }), text)
     }
 }

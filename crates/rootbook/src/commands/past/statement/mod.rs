@@ -2,6 +2,8 @@
 
 mod bulk;
 mod checking;
+mod folder;
+mod lines;
 mod period;
 mod writer;
 
@@ -48,13 +50,17 @@ pub struct Statement {
     /// JSON verifies, and CSV is for spreadsheets [default: as --out ends, or else json]
     #[arg(long)]
     format: Option<Format>,
-    /// One for each account in a file with an `account` column. --out names a new folder
+    /// One for each account in a file with an `account` column. --out names a new folder, or is - for JSON Lines in any order
     #[arg(long, value_name = "FILE", requires = "out")]
     #[arg(conflicts_with_all = ["account", "auditor", "proof_key"])]
     accounts: Option<PathBuf>,
     #[command(flatten)]
     columns: ColumnsFlag,
-    /// How many of --accounts share one pass over the history [default: what fits in about 3 GB]
+    /// Copy the period to this folder in one pass, and make --accounts from that. It takes 150 bytes an entry and 8 a change
+    /// [default: the temporary folder, for over 40,000 accounts or `--out -`]
+    #[arg(long, value_name = "FOLDER", requires = "accounts", conflicts_with = "at_once")]
+    scratch: Option<PathBuf>,
+    /// Make no such copy, and have so many of --accounts share each pass over the history. 40,000 take about 3 GB
     #[arg(long, value_name = "N", requires = "accounts")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     at_once: Option<u32>,
@@ -105,9 +111,10 @@ impl Statement {
             let assets = &self.assets;
             anyhow::Ok(StatementOrder { period, assets, key, mandate, files, opening_files })
         };
-        if let (Some(accounts), Some(folder)) = (&self.accounts, &self.out) {
+        if let (Some(accounts), Some(out)) = (&self.accounts, &self.out) {
             let columns = self.columns.get();
-            let job = bulk::Job { accounts, columns, folder, format, at_once: self.at_once };
+            let scratch = self.scratch.as_deref();
+            let job = bulk::Job { accounts, columns, out, format, at_once: self.at_once, scratch };
             return job.run(&asker, &order().await?, output).await;
         }
 
