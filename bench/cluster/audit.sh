@@ -7,13 +7,14 @@
 # The steps are `usual`, `serve`, `crowd`, `page`, `cold` and `restart`. A crowd before `serve` meets
 # a plain pin. `cold` is a crowd that begins with none of the copy in the page cache.
 #
-#   CHECKS   whole checks a second
-#   PROOFS   proofs a second of the usual load
-#   CORES    those of each server, of the other nodes, and of the generators
+#   CHECKS     whole checks a second
+#   PROOFS     proofs a second of the usual load
+#   GENERATOR  another build to make the checks with
+#   CORES      those of each server, of the other nodes, and of the generators
 . "$(dirname "$0")/rig.sh"
 
 read -r first second others generator <<<"${CORES:-0-7 8-15 16-21 22-31}"
-seconds=${SECONDS_EACH:-20} batch=40
+seconds=${SECONDS_EACH:-20} batch=40 asker=$(realpath "${GENERATOR:-$rootbook}")
 ulimit -n "$(ulimit -Hn)"
 
 usual_load() { load "$generator" --json --skip-final-root --traffic skewed --proof-rate "${PROOFS:-20000}" "$@"; }
@@ -39,7 +40,7 @@ ask() {
     local begin=$(($(date +%s) + ${LEAD:-8})) busy
     usual_load --seconds "$seconds" --start-at $begin >"$scratch/usual" 2>/dev/null &
     local usual=$!
-    load "$generator" --json --proofs-only --batch $batch --whole-checks --proof-rate "${CHECKS:-5000}" \
+    rootbook=$asker load "$generator" --json --proofs-only --batch $batch --whole-checks --proof-rate "${CHECKS:-5000}" \
         --traffic uniform --connections 2500 --seconds "$seconds" --start-at $begin "${@:2}" \
         >"$scratch/crowd" 2>"$scratch/crowd.log" &
     sleep $((begin - $(date +%s)))
