@@ -84,7 +84,7 @@ impl Control {
         );
         ensure!(
             !serving.is_empty(),
-            "no proof server serves pins: each has `settings.served.memory_mib = 0`. {stands}"
+            "no proof server serves pins: each has `settings.served.index_mib = 0`. {stands}"
         );
         Ok(serving)
     }

@@ -100,8 +100,8 @@ impl Default for PastSettings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ServedSettings {
-    /// For all of them. One of 300 million entries takes 52. With 0, this server leaves them to others.
-    pub memory_mib: u64,
+    /// Of memory, for all of them. One of 300 million entries takes 52. With 0, this server leaves them to others.
+    pub index_mib: u64,
     /// A copy is made only if this much of its size stays free, for the server's own tree. It is removed
     /// once three quarters of that have gone.
     pub spare_percent: u16,
@@ -109,7 +109,7 @@ pub struct ServedSettings {
 
 impl Default for ServedSettings {
     fn default() -> Self {
-        Self { memory_mib: 1_024, spare_percent: 50 }
+        Self { index_mib: 1_024, spare_percent: 50 }
     }
 }
 

@@ -218,7 +218,7 @@ fn a_restore_keeps_a_pin_that_only_the_disk_which_it_replaces_has() {
 fn a_served_pin_is_on_every_servers_disk_once_the_command_returns_and_until_it_ends() {
     let shell =
         Shell::with_cluster("--ledgers 1 --relays 1 --provers 2 --auditors 1 --slice-bits 2");
-    shell.configure("prover-2", "settings.served.memory_mib = 0");
+    shell.configure("prover-2", "settings.served.index_mib = 0");
     shell.configure("prover-1", "settings.spare_roots = 0");
     let _cluster = shell.up();
     stream(&shell, 1..=110);

@@ -144,7 +144,7 @@ async fn a_copy_gives_way_to_the_servers_own_tree_and_says_why() {
     until_state(&ledger, |state| *state == Serving::Ready).await;
     running.stop().await;
     let mut settings = patient();
-    settings.served.memory_mib = 0;
+    settings.served.index_mib = 0;
     let _running = Running::spawn(&ledger, disk.clone(), settings);
     until_state(&ledger, |state| *state == Serving::Declined).await;
     assert!(!has_copy(&disk));

@@ -23,7 +23,7 @@ pub struct Room {
 
 impl Room {
     pub fn new(settings: ServedSettings, free_bytes: u64) -> Self {
-        let memory_bytes = settings.memory_mib.saturating_mul(MIB);
+        let memory_bytes = settings.index_mib.saturating_mul(MIB);
         Self { settings, disk_bytes: free_bytes, memory_bytes }
     }
 
@@ -35,7 +35,7 @@ impl Room {
         let mib = |bytes: u64| bytes.div_ceil(MIB);
         if need.memory_bytes > self.memory_bytes {
             return Err(format!(
-                "it needs {} MiB of memory, and `settings.served.memory_mib` leaves {}",
+                "it needs {} MiB of memory, and `settings.served.index_mib` leaves {}",
                 mib(need.memory_bytes),
                 self.memory_bytes / MIB
             ));
@@ -60,7 +60,7 @@ mod tests {
 
     #[test]
     fn copies_share_the_room_and_one_that_is_begun_needs_less_to_spare() {
-        let settings = ServedSettings { memory_mib: 100, spare_percent: 50 };
+        let settings = ServedSettings { index_mib: 100, spare_percent: 50 };
         let new =
             Need { disk_bytes: 400 * MIB, unwritten_bytes: 400 * MIB, memory_bytes: 40 * MIB };
         let whole = Need { unwritten_bytes: 0, ..new };

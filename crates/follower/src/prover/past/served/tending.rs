@@ -134,7 +134,7 @@ impl Tender {
     async fn round(&mut self, kept: &Kept) -> BTreeMap<BatchNumber, Serving> {
         let asked = kept.policy.served();
         let all = |state: Serving| asked.iter().map(|&batch| (batch, state.clone())).collect();
-        if self.settings.memory_mib == 0 {
+        if self.settings.index_mib == 0 {
             return all(self.keep_only(BTreeSet::new()).await.err().unwrap_or(Serving::Declined));
         }
         let free_bytes = match self.keep_only(asked.clone()).await {

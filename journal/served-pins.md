@@ -1,0 +1,41 @@
+# Serving a crowd at a pinned batch
+
+## The problem
+
+Exchanges publish one batch as their monthly audit, and their users then all check that one. A past proof rebuilds its cell from the store: 73,000 entries and up to 19 MB for each tag, at 300 million entries.
+So a pinned batch served 7 whole checks a second. The aim was 5,000 on two servers, which is 20,000 tags a second on each, beside the usual load.
+
+## Options
+
+Only the last was built. The others' figures are by arithmetic, at 300 million entries.
+
+| Option | Why, or why not |
+|---|---|
+| A cache of cells that holds the whole batch | 34 GB of memory, and empty after each restart. |
+| Keep the version in the live tree | Nothing that later batches replace could be freed, and a new server would not have it. |
+| Open a second tree on segments of that batch | Gigabytes of hashes in memory for each pin, and it ties pins to the engine's layout. |
+| Proofs written to the store beforehand | A read of the store for each tag, which the anchor may share. |
+| A file with all its hashes, and nothing in memory | Two reads for each tag, since 1.5 GB of hashes would not stay in the page cache beside the live tree. |
+| **A file of twigs, with the upper hashes in memory** | One read of about 2 KB for each tag, and 52 MiB of memory. |
+
+## The file
+
+`crates/archive/src/batch_file/layout.rs` has the bytes. A *twig* has 24 to 48 entries on average, and carries its own five siblings. Memory has the levels above those, and where each twig starts.
+
+- **Every offset follows from the signed counts.** So one file holds all slices, and one that is damaged is written again in place, with the same bytes, while the others are read.
+- **A slice's index is written last, and must give the signed hash.** There is no other record of progress. A restart reads 48 MB of indexes, and loses only the slice that was under way.
+- **Records have no checksum.** Every proof is verified before it leaves, as at the newest root. One that fails drops its slice, and that request and others for the slice go to the store until it is back.
+- **Nothing scrubs it.** Damage is found by the first user who meets it, who gets a right answer late, or a 503.
+
+## Who decides
+
+The policy lists the served batches beside its holds, so the mark ends with its hold, and ledger nodes give it back to a store that was put back. A server reads the policy every 2 s while it serves, and otherwise every 30 s. The commands have it look at once.
+
+The header and the cosignatures stay in memory too, with those of the next header for users who name a time. So a crowd goes on while the store is away. A server that starts then cannot tell that the pin still stands, and waits for the store.
+
+## Room
+
+The server's own tree comes first. A copy is begun only if half its size would stay free, and is removed when that falls to an eighth. `pin --serve` then fails with the numbers, and the order stands, so the server begins once there is room.
+The copy is read at the keeper's gentle pace, and hashed on three threads of low priority. A crowd has 16 threads and limits of its own.
+
+A server that holds a key range still copies the whole batch. Routing to holders would save disk, at a second hop for each tag. With `served.index_mib = 0` a server leaves pins to others, which then need an address of their own.

@@ -1,0 +1,30 @@
+# Statements for every account
+
+## The problem
+
+Month end is 40 million statements, and the aim an hour on 32 cores: 2.9 CPU ms for each. They would have taken days, for three reasons.
+
+1. Each 40,000 accounts made a pass of their own over the period and both of its ends. At full size such a group touches every cell, so that is a thousand passes.
+2. Each proof hashed its twig one hash at a time.
+3. Proofs, signatures and the closing check ran on one thread.
+
+## Options
+
+The history is in order of path, and a statement in order of account, so something must transpose it. Only the last option was built.
+
+| Option | Why, or why not |
+|---|---|
+| Larger groups | Memory holds the proofs of 400,000 accounts at best, which is still a hundred passes. |
+| Sort every account's tags by path, join, and sort the result back | All reads are in order. But 200 assets make 8 billion tags, and the second sort has 600 GB of proofs. |
+| **Copy the period to a local disk, and look each account up** | One pass, and no sort. It needs a disk that takes random reads, and room. |
+
+The two ends are [served pins' files](served-pins.md). A third has each entry's opening balance and changes, with 32 bits of its path in memory. So the 192 assets that an account never had cost no read.
+The files have no names, so no balance stays on the disk however the command ends. The third has checksums, since no proof covers a line.
+
+A piece of the pass is sized from the median of 31 batches, and is cut in four if it has over a million changes after all. An account with over a million lines is read from the store by itself, in rounds, as before.
+
+Up to 40,000 accounts still share one pass with no copy, as do any number with `--at-once`. They gain the faster walk and the other cores.
+
+## The output
+
+Forty million files are too many for one folder of ext4, so each million after the first has a subfolder. `--out -` prints JSON Lines instead, for a program that stores or sends them.
