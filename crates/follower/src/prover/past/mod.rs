@@ -7,6 +7,7 @@
 mod cells;
 mod changes;
 mod cosignatures;
+mod cosigned;
 mod headers;
 mod holds;
 mod lately;
@@ -22,13 +23,14 @@ use parking_lot::Mutex;
 use rootbook_archive::{Cell, History, HistoryError, Kept, PastBatch, Run};
 use rootbook_feed::{FeedClient, LiveTrust, RecentPolicy};
 use rootbook_io::{Counter, Host, Lane, Workers, drive};
-use rootbook_protocol::{BatchNumber, Cosignature, Header, SignedHeader};
+use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 use rootbook_replica::Reader;
 use rootbook_rpc::Refusal;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 pub use self::changes::Listed;
+pub use self::cosigned::Cosigned;
 use self::lately::Lately;
 pub use self::moments::Place;
 use self::rebuilds::{CellKey, Line};
@@ -51,14 +53,6 @@ const SLICES_AT_ONCE: usize = 64;
 const COSIGNED_BATCHES_KEPT: usize = 256;
 /// A crowd asks about the same few, such as midnights.
 const MOMENTS_KEPT: usize = 256;
-
-#[derive(Clone)]
-pub struct Cosigned {
-    /// Of exactly one header, by auditors who are enrolled.
-    pub checked: Vec<Cosignature>,
-    /// Set if the store may have more, which it could not give.
-    pub doubt: Option<Refusal>,
-}
 
 pub struct Past {
     pub served: Served,

@@ -19,7 +19,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 pub use self::tending::tend;
-use super::Cosigned;
+use super::cosigned::Cosigned;
 use crate::prover::gate::Gate;
 use crate::prover::proving::checked;
 

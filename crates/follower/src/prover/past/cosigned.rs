@@ -1,0 +1,12 @@
+//! What is known of one past header's cosignatures.
+
+use rootbook_protocol::Cosignature;
+use rootbook_rpc::Refusal;
+
+#[derive(Clone)]
+pub struct Cosigned {
+    /// Of exactly one header, by auditors who are enrolled.
+    pub checked: Vec<Cosignature>,
+    /// Set if the store may have more, which it could not give.
+    pub doubt: Option<Refusal>,
+}
