@@ -79,7 +79,7 @@ pub use keeper::{Keeper, KeeperSettings};
 pub use listed_changes::Lines;
 pub use names::{COPIES, Document, Layer, Life, Name, Traced};
 pub use owner::Owner;
-pub use pacing::Pace;
+pub use pacing::{Pace, Paced};
 pub use past_batch::{Cell, PastBatch};
 pub use period_file::{PeriodFile, PeriodOrder};
 pub use prefix::Prefix;

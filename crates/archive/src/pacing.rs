@@ -1,16 +1,17 @@
-//! Keeps as many reads under way as the store answers promptly. Any more would only wait in its
+//! Keeps as many requests under way as the store answers promptly. Any more would only wait in its
 //! queue, where they run out of time and hold up the anchor. See `journal/pacing.md`.
 
+use std::future::pending;
 use std::ops::Range;
 use std::panic::resume_unwind;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rootbook_objects::{Creation, Objects, StoreError, StoreErrorKind, async_trait};
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::task::JoinSet;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::Instant;
 
 const FEWEST: usize = 2;
@@ -22,6 +23,8 @@ const NEVER_PROMPT: Duration = Duration::from_secs(2);
 /// A store that has been slower for this long may have moved, up to [`FAR`] away.
 const MEMORY: Duration = Duration::from_secs(30);
 const FAR: Duration = Duration::from_millis(100);
+/// After this long with no answer, a serving node's window says nothing of the store.
+const LULL: Duration = Duration::from_secs(2);
 const TRIES: usize = 4;
 
 type Answer = Result<Option<Bytes>, StoreError>;
@@ -32,6 +35,17 @@ pub enum Pace {
     Brisk,
     /// For work that goes on all day beside the roots.
     Gentle,
+    /// As `Brisk`, for a node whose callers may come back in a crowd when the store has changed.
+    Serving,
+}
+
+impl Pace {
+    fn first_size(self) -> usize {
+        match self {
+            Self::Brisk | Self::Serving => 32,
+            Self::Gentle => FEWEST,
+        }
+    }
 }
 
 /// How many reads may be under way.
@@ -45,6 +59,7 @@ struct Window {
     /// The mean time of recent reads that had no queue of ours before them.
     usual: Option<Duration>,
     answers: u64,
+    answered_at: Instant,
     /// Since the last answer.
     silence: Option<Silence>,
 }
@@ -71,7 +86,7 @@ impl Window {
         let ms = Duration::from_millis;
         let usual = self.usual.unwrap_or(quickest).min(2 * quickest + ms(40));
         NEVER_PROMPT.min(match self.pace {
-            Pace::Brisk => usual + usual.min(FAR) + ms(40),
+            Pace::Brisk | Pace::Serving => usual + usual.min(FAR) + ms(40),
             Pace::Gentle => usual * 5 / 4 + ms(5),
         })
     }
@@ -79,7 +94,9 @@ impl Window {
     fn quickest_after(&mut self, took: Duration, was_alone: bool) -> Duration {
         let quickest = match (self.quickest.filter(|(known, _)| *known < took), self.pace) {
             (None, _) => took,
-            (Some((known, at)), Pace::Brisk) if was_alone && at.elapsed() > MEMORY => {
+            (Some((known, at)), Pace::Brisk | Pace::Serving)
+                if was_alone && at.elapsed() > MEMORY =>
+            {
                 took.min(FAR).max(known)
             }
             (Some((known, _)), _) => return known,
@@ -91,9 +108,13 @@ impl Window {
         self.silence.as_ref().map_or(0, |silence| silence.reads)
     }
 
-    fn learn(&mut self, sample: &Sample) {
+    fn note_answer(&mut self) {
         self.answers += 1;
+        self.answered_at = Instant::now();
         self.silence = None;
+    }
+
+    fn learn(&mut self, sample: &Sample) {
         let took = sample.took.max(Duration::from_micros(100));
         let was_alone = sample.under_way_at_start.max(sample.under_way_at_end) <= FEWEST;
         let quickest = self.quickest_after(took, was_alone);
@@ -106,7 +127,9 @@ impl Window {
         let room = self.prompt(quickest).div_duration_f64(took);
         // A store that serves one read at a time would have been just prompt with this many.
         let shown = sample.under_way_at_start as f64 * room;
-        let stepped = self.size + room.min(4.0) - 1.0;
+        // One step for each answer is too slow for a store that has just turned slow.
+        let has_turned = matches!(self.pace, Pace::Serving) && room < 0.5;
+        let stepped = if has_turned { shown } else { self.size + room.min(4.0) - 1.0 };
         self.resize(stepped.clamp(shown.min(self.size), shown.max(self.size)));
     }
 
@@ -115,7 +138,13 @@ impl Window {
     }
 }
 
-pub struct Paced(Arc<Shared>);
+#[derive(Clone)]
+pub struct Paced {
+    pace: Pace,
+    reads: Arc<Shared>,
+    /// A store takes longer over these, so they have a window of their own.
+    writes: Arc<Shared>,
+}
 
 struct Shared {
     objects: Arc<dyn Objects>,
@@ -124,6 +153,21 @@ struct Shared {
 }
 
 impl Shared {
+    fn new(objects: Arc<dyn Objects>, pace: Pace) -> Arc<Self> {
+        let permits = pace.first_size();
+        let window = Window {
+            pace,
+            size: permits as f64,
+            permits,
+            quickest: None,
+            usual: None,
+            answers: 0,
+            answered_at: Instant::now(),
+            silence: None,
+        };
+        Arc::new(Self { objects, window: window.into(), permits: Semaphore::new(permits) })
+    }
+
     fn under_way(&self, window: &Window) -> usize {
         window.permits - self.permits.available_permits()
     }
@@ -131,6 +175,18 @@ impl Shared {
     fn give_back(&self, window: &mut Window, permit: SemaphorePermit<'_>) {
         permit.forget();
         window.permits -= 1;
+        self.fit_permits(window);
+    }
+
+    fn begin_again_after_a_lull(&self) {
+        let window = &mut *self.window.lock();
+        if matches!(window.pace, Pace::Serving) && window.answered_at.elapsed() > LULL {
+            window.size = window.size.min(window.pace.first_size() as f64);
+            self.fit_permits(window);
+        }
+    }
+
+    fn fit_permits(&self, window: &mut Window) {
         let wanted = window.size.ceil() as usize;
         if wanted > window.permits {
             self.permits.add_permits(wanted - window.permits);
@@ -140,12 +196,25 @@ impl Shared {
         }
     }
 
-    async fn read(self: Arc<Self>, name: String, range: Option<Range<u64>>) -> Answer {
+    /// Nothing is sent once the caller has `left`. `bytes_of` gives `None` for an answer whose time says
+    /// little of the store's queue.
+    async fn ask<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        send: impl Fn(Arc<dyn Objects>) -> F,
+        bytes_of: impl Fn(&T) -> Option<usize>,
+        left: impl Future<Output = ()>,
+    ) -> Result<T, StoreError> {
+        self.begin_again_after_a_lull();
+        let mut left = pin!(left);
         let mut tries = 0;
         loop {
             tries += 1;
             let silent_before = self.window.lock().silent_reads();
-            let permit = self.permits.acquire().await.expect("it is never closed");
+            let permit = tokio::select! {
+                biased;
+                () = &mut left => return Err(StoreError::unreachable("nobody waits for it")),
+                permit = self.permits.acquire() => permit.expect("it is never closed"),
+            };
             let (under_way_at_start, answers_at_start) = {
                 let window = self.window.lock();
                 // Otherwise a long queue would find out a few reads at a time that the store is away.
@@ -157,20 +226,20 @@ impl Shared {
                 (self.under_way(&window), window.answers)
             };
             let start = Instant::now();
-            let answer = match range.clone() {
-                Some(range) => self.objects.read_range(&name, range).await,
-                None => self.objects.read(&name).await,
-            };
+            let answer = send(self.objects.clone()).await;
 
             let window = &mut *self.window.lock();
             let was_crowded_out = match &answer {
                 Ok(found) => {
-                    window.learn(&Sample {
-                        took: start.elapsed(),
-                        bytes: found.as_ref().map_or(0, Bytes::len),
-                        under_way_at_start,
-                        under_way_at_end: self.under_way(window),
-                    });
+                    window.note_answer();
+                    if let Some(bytes) = bytes_of(found) {
+                        window.learn(&Sample {
+                            took: start.elapsed(),
+                            bytes,
+                            under_way_at_start,
+                            under_way_at_end: self.under_way(window),
+                        });
+                    }
                     false
                 }
                 Err(error) if error.kind == StoreErrorKind::Unreachable => {
@@ -195,46 +264,60 @@ impl Shared {
 
 impl Paced {
     pub fn new(objects: Arc<dyn Objects>, pace: Pace) -> Self {
-        let permits = match pace {
-            Pace::Brisk => 32,
-            Pace::Gentle => FEWEST,
-        };
-        let window = Window {
-            pace,
-            size: permits as f64,
-            permits,
-            quickest: None,
-            usual: None,
-            answers: 0,
-            silence: None,
-        };
-        Self(Arc::new(Shared { objects, window: window.into(), permits: Semaphore::new(permits) }))
+        let reads = Shared::new(objects.clone(), pace);
+        Self { pace, reads, writes: Shared::new(objects, Pace::Gentle) }
     }
 
     /// A read is a task of its own. Otherwise one whose caller is busy hashing would seem slow, and
-    /// those of a stream that is not being polled could fill the window for ever.
-    async fn read_apart(&self, name: &str, range: Option<Range<u64>>) -> Answer {
-        let mut task = JoinSet::from_iter([self.0.clone().read(name.to_owned(), range)]);
-        match task.join_next().await.expect("there is one task") {
+    /// those of a stream that is not being polled could fill the window for ever. Once sent, it keeps
+    /// its place even if its caller leaves, since it is still in the store's queue.
+    async fn ask_apart<T: Send + 'static, F: Future<Output = Result<T, StoreError>> + Send>(
+        &self,
+        send: impl Fn(Arc<dyn Objects>) -> F + Send + 'static,
+        bytes_of: fn(&T) -> Option<usize>,
+    ) -> Result<T, StoreError> {
+        let (mut caller, _waiting) = oneshot::channel::<()>();
+        let reads = self.reads.clone();
+        match tokio::spawn(async move { reads.ask(send, bytes_of, caller.closed()).await }).await {
             Ok(answer) => answer,
             Err(ended) if ended.is_panic() => resume_unwind(ended.into_panic()),
             Err(_) => Err(StoreError::unreachable("this process is stopping")),
         }
     }
+
+    async fn fetch(&self, name: &str, range: Option<Range<u64>>) -> Answer {
+        let asked = (name.to_owned(), range);
+        let send = move |objects: Arc<dyn Objects>| {
+            let (name, range) = asked.clone();
+            async move {
+                match range {
+                    Some(range) => objects.read_range(&name, range).await,
+                    None => objects.read(&name).await,
+                }
+            }
+        };
+        self.ask_apart(send, |found| Some(found.as_ref().map_or(0, Bytes::len))).await
+    }
 }
 
 #[async_trait]
 impl Objects for Paced {
+    /// It stays on its caller's thread, since a bucket's client hashes the bytes.
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
-        self.0.objects.create(name, bytes).await
+        let send = |_| self.writes.objects.create(name, bytes.clone());
+        match self.pace {
+            Pace::Gentle => self.writes.ask(send, |_| Some(bytes.len()), pending()).await,
+            // An uploader or a command goes by its own count.
+            Pace::Brisk | Pace::Serving => self.writes.objects.create(name, bytes).await,
+        }
     }
 
     async fn read(&self, name: &str) -> Answer {
-        self.read_apart(name, None).await
+        self.fetch(name, None).await
     }
 
     async fn read_range(&self, name: &str, range: Range<u64>) -> Answer {
-        self.read_apart(name, Some(range)).await
+        self.fetch(name, Some(range)).await
     }
 
     async fn list(
@@ -243,10 +326,15 @@ impl Objects for Paced {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<String>, StoreError> {
-        self.0.objects.list(prefix, after, limit).await
+        let asked = (prefix.to_owned(), after.map(str::to_owned));
+        let send = move |objects: Arc<dyn Objects>| {
+            let (prefix, after) = asked.clone();
+            async move { objects.list(&prefix, after.as_deref(), limit).await }
+        };
+        self.ask_apart(send, |_| None).await
     }
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
-        self.0.objects.remove(name).await
+        self.writes.ask(|_| self.writes.objects.remove(name), |()| Some(0), pending()).await
     }
 }

@@ -45,16 +45,24 @@ const NAMES_PER_PAGE: usize = 1000;
 /// Who goes first, once the service has asked for fewer requests.
 #[derive(Clone, Copy)]
 enum Rank {
-    /// Writes, and the few reads that the anchor's own work takes.
-    First,
-    /// It waits for its turn in the [`Budget`], for at most this long.
-    Waits(Duration),
+    /// Its writes, and the few reads that its own work takes. The others wait for the [`Budget`].
+    Anchor,
+    Writer,
+    Reader,
+    Glance,
 }
 
 impl Rank {
-    const READER: Self = Self::Waits(Duration::from_secs(4));
-    /// A later glance serves all whom this one would have.
-    const GLANCE: Self = Self::Waits(Duration::from_millis(150));
+    async fn has_turn_in(self, budget: &Budget) -> bool {
+        const PATIENCE: Duration = Duration::from_secs(4);
+        match self {
+            Self::Anchor => true,
+            Self::Writer => budget.may_write_within(PATIENCE).await,
+            Self::Reader => budget.may_read_within(PATIENCE).await,
+            // A later glance serves all whom this one would have.
+            Self::Glance => budget.may_read_within(Duration::from_millis(150)).await,
+        }
+    }
 }
 
 pub struct Bucket {
@@ -96,9 +104,7 @@ impl Bucket {
         let start = Instant::now();
         let mut pauses = RETRY_PAUSES_MS.into_iter().map(Duration::from_millis);
         loop {
-            if let Rank::Waits(patience) = rank
-                && !self.budget.has_turn_within(patience).await
-            {
+            if !rank.has_turn_in(&self.budget).await {
                 return Err(self.explain(action, name, &Failure::NoTurn));
             }
             let failure = match attempt().await {
@@ -138,7 +144,7 @@ impl Bucket {
         let whole_prefix = self.key(prefix);
         let client = self.client.current();
         let ask = || in_time(0, client.list_paginated(Some(&whole_prefix), options.clone()));
-        self.persist(Rank::READER, Action::List, prefix, ask).await
+        self.persist(Rank::Reader, Action::List, prefix, ask).await
     }
 
     async fn entries_of(&self, folder: String) -> Result<Vec<String>, StoreError> {
@@ -265,11 +271,15 @@ impl Objects for Bucket {
     }
 
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
-        Ok(self.create_slot(name, bytes).await?.value)
+        let path = self.path(name)?;
+        Ok(self
+            .persist(Rank::Writer, Action::Create, name, || self.put(&path, &bytes))
+            .await?
+            .value)
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.fetch(Rank::READER, name, None).await?.map(|found| found.value))
+        Ok(self.fetch(Rank::Reader, name, None).await?.map(|found| found.value))
     }
 
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
@@ -277,7 +287,7 @@ impl Objects for Bucket {
         const FURTHEST: u64 = 1 << 62;
         let start = range.start.min(FURTHEST - 1);
         let asked = start..range.end.clamp(start + 1, FURTHEST);
-        let found = self.fetch(Rank::READER, name, Some(asked)).await?;
+        let found = self.fetch(Rank::Reader, name, Some(asked)).await?;
         Ok(found.map(|found| if range.is_empty() { Bytes::new() } else { found.value }))
     }
 
@@ -316,7 +326,7 @@ impl Objects for Bucket {
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
         let path = self.path(name)?;
-        self.persist(Rank::READER, Action::Remove, name, || self.delete(&path)).await
+        self.persist(Rank::Reader, Action::Remove, name, || self.delete(&path)).await
     }
 }
 
@@ -324,7 +334,7 @@ impl Objects for Bucket {
 impl Service for Bucket {
     async fn create_slot(&self, name: &str, bytes: Bytes) -> Result<Reply<Creation>, StoreError> {
         let path = self.path(name)?;
-        self.persist(Rank::First, Action::Create, name, || self.put(&path, &bytes)).await
+        self.persist(Rank::Anchor, Action::Create, name, || self.put(&path, &bytes)).await
     }
 
     async fn read_slot(
@@ -332,11 +342,11 @@ impl Service for Bucket {
         name: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Reply<Bytes>>, StoreError> {
-        self.fetch(Rank::First, name, range).await
+        self.fetch(Rank::Anchor, name, range).await
     }
 
     async fn glance_at(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.fetch(Rank::GLANCE, name, None).await?.map(|found| found.value))
+        Ok(self.fetch(Rank::Glance, name, None).await?.map(|found| found.value))
     }
 
     async fn list_slots(
@@ -361,7 +371,7 @@ impl Service for Bucket {
         let Some(tagger) = self.tagger.get() else { return Ok(()) };
         let path = self.path(name)?;
         let client = self.client.current();
-        self.persist(Rank::First, Action::Tag, name, || tagger.tag(&*client, &path)).await
+        self.persist(Rank::Anchor, Action::Tag, name, || tagger.tag(&*client, &path)).await
     }
 
     async fn origin(&self, name: &str) -> Result<Option<String>, StoreError> {
@@ -378,6 +388,6 @@ impl Service for Bucket {
                 Err(failure) => Err(failure),
             }
         };
-        self.persist(Rank::First, Action::Read, name, ask).await
+        self.persist(Rank::Anchor, Action::Read, name, ask).await
     }
 }

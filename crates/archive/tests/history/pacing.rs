@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, poll};
 use parking_lot::Mutex;
-use rootbook_archive::{History, HistoryStore, Keeper, Level, Name, Pace};
+use rootbook_archive::{History, HistoryStore, Keeper, Level, Name, Pace, Paced};
 use rootbook_io::{Host, NoDisk};
 use rootbook_model::LEDGER;
 use rootbook_objects::{Creation, Faults, MemoryStore, Objects, Reach, StoreError, async_trait};
@@ -22,7 +22,7 @@ use crate::tended::{NO_SCRUB, SECOND, Tended};
 const MS: Duration = Duration::from_millis(1);
 const NAME: Name = Name::Batch(BatchNumber(1));
 
-/// Serves one read at a time, also those that their senders gave up after a bucket's four seconds.
+/// Serves one request at a time, also those that their senders gave up after a bucket's four seconds.
 struct Slow {
     objects: Arc<dyn Objects>,
     queue: Mutex<Queue>,
@@ -44,11 +44,8 @@ impl Slow {
     fn take_longest(&self) -> Duration {
         std::mem::take(&mut self.queue.lock().longest)
     }
-}
 
-#[async_trait]
-impl Objects for Slow {
-    async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+    async fn turn(&self) -> Result<(), StoreError> {
         let served = {
             let (mut queue, now) = (self.queue.lock(), Instant::now());
             queue.end = queue.end.max(now) + queue.each;
@@ -56,7 +53,14 @@ impl Objects for Slow {
             queue.end
         };
         let waited = timeout(4 * SECOND, sleep_until(served)).await;
-        waited.map_err(|_| StoreError::unreachable("no answer came in time"))?;
+        waited.map_err(|_| StoreError::unreachable("no answer came in time"))
+    }
+}
+
+#[async_trait]
+impl Objects for Slow {
+    async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+        self.turn().await?;
         self.objects.read_range(name, range).await
     }
 
@@ -65,6 +69,7 @@ impl Objects for Slow {
     }
 
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
+        self.turn().await?;
         self.objects.create(name, bytes).await
     }
 
@@ -78,6 +83,7 @@ impl Objects for Slow {
     }
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
+        self.turn().await?;
         self.objects.remove(name).await
     }
 }
@@ -138,6 +144,27 @@ async fn readers_of_one_store_do_not_outbid_each_other() {
     assert!(longest < 2 * SECOND);
 }
 
+/// Callers give up on a node that is slow, and ask the next. Their reads once left the window with them,
+/// but stayed in the store's queue.
+#[tokio::test(start_paused = true)]
+async fn nodes_keep_the_queue_short_for_any_crowd_of_impatient_callers() {
+    let slow = Slow::new(&one_object(Faults::default()), Duration::ZERO);
+    let nodes = [(); 6].map(|()| Paced::new(slow.clone(), Pace::Serving));
+    let name = NAME.to_string();
+    try_join_all((0..2000).map(|_| nodes[0].read(&name))).await.unwrap();
+    slow.queue.lock().each = 10 * MS;
+    sleep_until(Instant::now() + 8 * SECOND).await;
+    let call = async || {
+        for node in nodes.iter().cycle().take(30) {
+            _ = timeout(SECOND, node.read(&name)).await;
+        }
+    };
+    join_all((0..500).map(|_| call())).await;
+    let longest = slow.take_longest();
+    println!("six nodes: a queue of {longest:?}");
+    assert!(longest < 2 * SECOND);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_store_that_is_only_far_or_uneven_gets_hundreds_of_reads_at_once() {
     for (delay, jitter) in [(30, 0), (100, 0), (500, 0), (15, 30), (10, 180)] {
@@ -188,6 +215,19 @@ async fn the_keeper_leaves_a_slow_store_room_for_the_anchor() {
     let longest = slow.unwrap().take_longest();
     println!("a small block: {took:?}, with a queue of {longest:?}");
     assert!(longest <= 80 * MS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keepers_writes_and_any_removals_leave_a_slow_store_room_for_the_anchor() {
+    let slow = Slow::new(&MemoryStore::new(0), 10 * MS);
+    let names = Vec::from_iter((0..200).map(|number| format!("part-{number}")));
+    let keeper = Paced::new(slow.clone(), Pace::Gentle);
+    try_join_all(names.iter().map(|name| keeper.create(name, "any".into()))).await.unwrap();
+    assert!(slow.take_longest() <= 80 * MS);
+    let sweeper = Paced::new(slow.clone(), Pace::Brisk);
+    try_join_all(names.iter().map(|name| sweeper.remove(name))).await.unwrap();
+    assert!(slow.take_longest() <= 80 * MS);
+    assert_eq!(sweeper.list("", None, 1).await, Ok(Vec::new()));
 }
 
 /// A million changes a second make a small block of 32 parts every 32 s.

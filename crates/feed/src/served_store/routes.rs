@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Either, try_join_all};
 use futures::{FutureExt, stream};
 use parking_lot::Mutex;
-use rootbook_archive::{Document, History, Name};
-use rootbook_objects::{StoreError, StoreErrorKind, check_name};
+use rootbook_archive::{Document, History, Name, Pace, Paced};
+use rootbook_objects::{Objects, StoreError, StoreErrorKind, check_name};
 use rootbook_rpc::{Caller, Refusal, Request, Response, Role, Route, query, read_json, reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
@@ -34,7 +34,12 @@ pub struct StoreRoutes {
     turns: Arc<Semaphore>,
     /// No member gets more than half, so one that reads slowly does not keep the others out.
     turns_per_member: usize,
+    /// One for all of a member's processes, so that no number of commands fills the store's queue.
+    members_windows: Mutex<HashMap<String, Paced>>,
     members_turns: Mutex<HashMap<String, Arc<Semaphore>>>,
+    /// A search for the newest edition takes many reads, which callers must not multiply. It has
+    /// when and how the last one failed.
+    search: tokio::sync::Mutex<Option<(Instant, String)>>,
     last_refresh: Mutex<Option<(Instant, AbortOnDropHandle<()>)>>,
 }
 
@@ -54,7 +59,9 @@ impl StoreRoutes {
             history,
             turns: Arc::new(Semaphore::new(turns)),
             turns_per_member: turns / 2,
+            members_windows: Mutex::default(),
             members_turns: Mutex::default(),
+            search: tokio::sync::Mutex::default(),
             last_refresh: Mutex::default(),
         });
         move |caller, request| {
@@ -81,7 +88,8 @@ impl StoreRoutes {
             return Err(Refusal::bad_request(format!("count must be at most {MOST_BYTES}")));
         }
         let turns = self.take_turns(&caller, count).await?;
-        let found = self.history.objects().read_range(&name, from..from.saturating_add(count));
+        let objects = self.objects_for(&caller);
+        let found = objects.read_range(&name, from..from.saturating_add(count));
         let Some(bytes) = found.await.map_err(refusal_of)? else {
             return Ok(reply::empty());
         };
@@ -108,7 +116,7 @@ impl StoreRoutes {
             )));
         }
         let _turns = self.take_turns(&caller, pieces.iter().map(|it| it.count).sum()).await?;
-        let objects = self.history.objects();
+        let objects = self.objects_for(&caller);
         let mut reads = Vec::new();
         for Piece { name, from, count } in &pieces {
             reads.push(objects.read_range(name, *from..from.saturating_add(*count)));
@@ -129,7 +137,7 @@ impl StoreRoutes {
             return Err(Refusal::bad_request(format!("count must be from 1 to {MOST_NAMES}")));
         }
         let _turns = self.take_turns(&caller, 0).await?;
-        let listed = self.history.objects().list(&prefix, after.as_deref(), count).await;
+        let listed = self.objects_for(&caller).list(&prefix, after.as_deref(), count).await;
         let mut names = listed.map_err(Refusal::unavailable)?;
         let more_after = names.get(count - 1).cloned();
         names.retain(|name| Name::parse(name).is_some());
@@ -149,10 +157,24 @@ impl StoreRoutes {
     }
 
     async fn known_edition(&self) -> Result<u64, Refusal> {
-        match self.history.last_known() {
-            Some(kept) => Ok(kept.edition),
-            None => Ok(self.history.current().await.map_err(Refusal::unavailable)?.edition),
+        if let Some(kept) = self.history.last_known() {
+            return Ok(kept.edition);
         }
+        let came = Instant::now();
+        let mut last_failure = self.search.lock().await;
+        match (self.history.last_known(), &*last_failure) {
+            (Some(kept), _) => Ok(kept.edition),
+            (None, Some((at, failure))) if *at > came => Err(Refusal::unavailable(failure)),
+            (None, _) => self.history.current().await.map(|kept| kept.edition).map_err(|failure| {
+                *last_failure = Some((Instant::now(), failure.to_string()));
+                Refusal::unavailable(failure)
+            }),
+        }
+    }
+
+    fn objects_for(&self, caller: &Caller) -> Paced {
+        let window = || Paced::new(self.history.objects().clone(), Pace::Serving);
+        self.members_windows.lock().entry(caller.name.clone()).or_insert_with(window).clone()
     }
 
     async fn take_turns(

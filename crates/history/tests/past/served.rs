@@ -207,3 +207,28 @@ async fn an_unreadable_object_is_told_from_an_outage_and_its_spare_is_read_howev
     world.memory.set_faults(Faults { delay: Duration::from_millis(700), ..Faults::default() });
     assert_eq!(history().current().await.unwrap().edition, 0);
 }
+
+/// Each once had the node search for the store's newest edition, and all of them at once.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_at_a_node_that_has_just_started_makes_one_search_and_few_requests_at_once() {
+    let world = World::new().await;
+    world.start("relay", Some(&world.memory)).await;
+    let delay = Duration::from_secs(1) / 2;
+    world.memory.set_store_faults(Faults { delay, ..Faults::default() });
+    let relay = world.transport("open").peer("relay");
+    let paths = [
+        format!("/v1/store/object?name={}&count=1", name(1)),
+        "/v1/store/names?prefix=recent/".into(),
+    ];
+    for path in paths.iter().cycle().take(120) {
+        tokio::spawn(relay.get(path).timeout(100 * delay).bytes(1 << 20));
+    }
+    let mut before = world.memory.requests();
+    for _ in 0..20 {
+        sleep(delay).await;
+        let sent =
+            world.memory.requests() - std::mem::replace(&mut before, world.memory.requests());
+        assert!(sent <= 40, "{sent} at once");
+    }
+    assert!(before > 30);
+}

@@ -1,6 +1,6 @@
-//! How often a bucket's readers may ask, once it has told them to slow down.
+//! How often a bucket's readers and writers may ask, once it has told them to slow down.
 //!
-//! A service that limits requests refuses the anchor's write as readily as a read. So readers stand
+//! A service that limits requests refuses the anchor's write as readily as a read. So all others stand
 //! still after each such refusal, which lets the write's next try through, and go on at half their rate.
 //! Every process does the same, with no word between them. See `journal/pacing.md`.
 
@@ -25,6 +25,8 @@ pub struct Budget {
     state: Mutex<State>,
     /// Turns are given in order.
     queue: tokio::sync::Mutex<()>,
+    /// Only its first is in `queue`, so that no crowd of readers keeps a batch from being stored.
+    readers: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -69,19 +71,32 @@ impl Budget {
         let now = Instant::now();
         let state =
             State { cut: None, next_turn: now, recent: 0.0, recent_at: now, has_answered: false };
-        Self { state: Mutex::new(state), queue: tokio::sync::Mutex::default() }
+        Self {
+            state: Mutex::new(state),
+            queue: tokio::sync::Mutex::default(),
+            readers: tokio::sync::Mutex::default(),
+        }
     }
 
-    /// Whether a request may be sent, after a wait of at most `patience`.
-    pub async fn has_turn_within(&self, patience: Duration) -> bool {
+    /// Whether a read may be sent, after a wait of at most `patience`.
+    pub async fn may_read_within(&self, patience: Duration) -> bool {
         let turn = async {
-            let _first = self.queue.lock().await;
-            loop {
-                let Err(due) = self.state.lock().take_turn() else { return };
-                sleep_until(due).await;
-            }
+            let _first = self.readers.lock().await;
+            self.turn().await;
         };
         timeout(patience, turn).await.is_ok()
+    }
+
+    pub async fn may_write_within(&self, patience: Duration) -> bool {
+        timeout(patience, self.turn()).await.is_ok()
+    }
+
+    async fn turn(&self) {
+        let _first = self.queue.lock().await;
+        loop {
+            let Err(due) = self.state.lock().take_turn() else { return };
+            sleep_until(due).await;
+        }
     }
 
     pub fn note_answer(&self) {
@@ -137,7 +152,7 @@ mod tests {
 
         async fn read_for_ever(&self, budget: &Budget) {
             loop {
-                if budget.has_turn_within(SECOND).await {
+                if budget.may_read_within(SECOND).await {
                     let admits = self.admits();
                     sleep(Duration::from_millis(2)).await;
                     if admits { budget.note_answer() } else { budget.note_refusal() }
@@ -164,6 +179,22 @@ mod tests {
             assert!(f64::from(answered) > 15.0 * rate, "{processes}: {answered}");
             assert!(refused < answered / 20, "{processes}: {refused} of {answered}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_stands_still_after_a_refusal_and_then_passes_the_waiting_reads() {
+        let budget = Budget::new();
+        budget.note_answer();
+        budget.note_refusal();
+        let start = Instant::now();
+        let reads = join_all((0..100).map(|_| budget.may_read_within(100 * SECOND)));
+        let write = async {
+            assert!(budget.may_write_within(100 * SECOND).await);
+            start.elapsed()
+        };
+        let (_, waited) = tokio::join!(reads, write);
+        assert!(STANDSTILL <= waited && waited < SECOND / 4, "{waited:?}");
+        assert!(start.elapsed() > 4 * SECOND);
     }
 
     #[tokio::test(start_paused = true)]
