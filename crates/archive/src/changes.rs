@@ -7,20 +7,17 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use rootbook_hash::{Hashable, Lanes};
-use rootbook_protocol::{
-    BatchNumber, Digest, Encoded, Header, OpenRecord, Path, Record, Tag, decode_slice,
-};
+use rootbook_protocol::{BatchNumber, Digest, Encoded, Header, Record, Tag};
 
 use crate::batches::read_slices;
 use crate::error::{HistoryError, require};
 use crate::front::{Front, check_chain};
-use crate::layers::Sink;
 use crate::names::{Layer, Name};
 use crate::prefix::Prefix;
 use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
-use crate::versions::{self, Version};
+use crate::stretch::{Form, RawSink, Sink, Stretch, decoding};
+use crate::versions::{Version, in_order};
 
 const SPANS_AT_ONCE: usize = 32;
 
@@ -29,7 +26,8 @@ struct Wanted<'a> {
     first: BatchNumber,
     last: BatchNumber,
     prefixes: &'a [Prefix],
-    sink: Sink<'a>,
+    /// It may be given other batches too.
+    sink: RawSink<'a>,
     /// From that of `first` on, if they are at hand. Each spares a read.
     fronts: &'a [Front],
 }
@@ -47,13 +45,6 @@ fn within(batches: RangeInclusive<BatchNumber>, sink: Sink<'_>) -> impl Fn(&[Ver
         let is_outside = |version: &Version| !batches.contains(&version.batch);
         found.split(is_outside).filter(|inside| !inside.is_empty()).for_each(sink);
     }
-}
-
-/// By path and then by batch, each once.
-pub fn in_order(mut versions: Vec<Version>) -> Vec<Version> {
-    versions::sort(&mut versions);
-    versions.dedup();
-    versions
 }
 
 impl HistoryStore {
@@ -127,6 +118,7 @@ impl HistoryStore {
     ) -> Result<(), HistoryError> {
         check_deltas(run, &batches)?;
         let sink = within(batches.clone(), sink);
+        let sink = decoding(prefixes, &sink);
         let wanted = Wanted {
             first: *batches.start(),
             last: *batches.end(),
@@ -137,16 +129,15 @@ impl HistoryStore {
         self.read_spans(run.spans(Level::Large, batches.clone()), wanted).await
     }
 
-    /// The same for a whole span, but never from its own block.
+    /// Gives `sink` the stretches that a block's part is made from. A run may have been ended inside a
+    /// damaged block, whose other parts still reach further, so they may have later batches too.
     pub(crate) async fn read_sources(
         &self,
         span: Span,
         fronts: &[Front],
         prefix: Prefix,
-        sink: Sink<'_>,
+        sink: RawSink<'_>,
     ) -> Result<(), HistoryError> {
-        // A run may have been ended inside a damaged block, whose other parts still reach further.
-        let sink = &within(span.batches(), sink);
         self.read_below(
             span,
             Wanted { first: span.first, last: span.last, prefixes: &[prefix], sink, fronts },
@@ -167,7 +158,8 @@ impl HistoryStore {
     async fn read_span(&self, span: Span, wanted: Wanted<'_>) -> Result<(), HistoryError> {
         let block = Layer::of(span);
         let from_block = async {
-            self.read_layer(block, &self.manifest(block).await?, wanted.prefixes, wanted.sink).await
+            self.read_chunks(block, &self.manifest(block).await?, wanted.prefixes, wanted.sink)
+                .await
         };
         match from_block.await {
             Err(failure) if failure.calls_for_another_copy() => {
@@ -192,23 +184,18 @@ impl HistoryStore {
             .map(|prefix| prefix.numbers_at(self.slicing.bits()))
             .reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
             .unwrap_or_default();
-        let slices = slices.start as usize..slices.end as usize;
-        let slices = match wanted.fronts.get((batch - wanted.first) as usize) {
+        let range = slices.start as usize..slices.end as usize;
+        let found = match wanted.fronts.get((batch - wanted.first) as usize) {
             Some(front) => {
-                let read = |stored| read_slices(stored, front, slices.clone());
+                let read = |stored| read_slices(stored, front, range.clone());
                 self.get(Name::Batch(batch), 0, read).await?
             }
-            None => self.claimed_batch(batch, slices).await?.1,
+            None => self.claimed_batch(batch, range).await?.1,
         };
-        let is_wanted = |path: &Path| Prefix::any_contains(wanted.prefixes, path);
-        for bytes in slices {
-            let (_, records) = decode_slice(&bytes)
+        for (slice, bytes) in slices.zip(found) {
+            let prefix = Prefix::new(self.slicing.bits(), slice);
+            (wanted.sink)(Stretch { bytes, form: Form::Slice, prefix, first: batch })
                 .map_err(|error| HistoryError::damaged(Name::Batch(batch), error))?;
-            let records: Vec<OpenRecord> = records.collect();
-            let found = OpenRecord::paths(Lanes::fastest(), &records).into_iter().zip(records);
-            let found = found.filter(|(path, _)| is_wanted(path));
-            let versions = Vec::from_iter(found.map(|(_, record)| Version { batch, record }));
-            (wanted.sink)(&versions);
         }
         Ok(())
     }

@@ -16,14 +16,12 @@ use crate::names::{COPIES, Layer, Name};
 use crate::part::{self, Part, Shape};
 use crate::prefix::Prefix;
 use crate::store::{HistoryStore, Stored};
+use crate::stretch::{RawSink, Sink, decoding};
 use crate::versions::Version;
 
 const PREAMBLE: [u8; 4] = *b"RBm\x01";
 /// Between two wanted chunks, this much costs a fast network as long as one more request does.
 const MOST_UNWANTED_BYTES: u64 = 64 << 10;
-
-/// Takes versions in any order, and may be given one twice, as when a spare copy is read.
-pub type Sink<'a> = &'a (dyn Fn(&[Version]) + Sync);
 
 pub struct Manifest {
     pub shape: Shape,
@@ -81,7 +79,7 @@ async fn read_part(
     stored: Stored<'_>,
     part: Part,
     wanted: &[Prefix],
-    sink: Sink<'_>,
+    sink: RawSink<'_>,
 ) -> Result<(), HistoryError> {
     let index = stored.range(part.index_of(wanted)).await?;
     let places = part.places(wanted, &index).map_err(|error| stored.damaged(error))?;
@@ -92,8 +90,8 @@ async fn read_part(
             let start = near[0].bytes.start;
             let bytes = stored.range(start..near[near.len() - 1].bytes.end).await?;
             for place in near {
-                let chunk = bytes.get((place.bytes.start - start) as usize..).unwrap_or_default();
-                sink(&part.decode(place, wanted, chunk).map_err(|error| stored.damaged(error))?);
+                let rest = bytes.slice(bytes.len().min((place.bytes.start - start) as usize)..);
+                part.chunk(place, rest).and_then(sink).map_err(|error| stored.damaged(error))?;
             }
             Ok(())
         });
@@ -102,7 +100,7 @@ async fn read_part(
 }
 
 impl HistoryStore {
-    fn part(&self, layer: Layer, shape: Shape, prefix: Prefix) -> Part {
+    pub(crate) fn part(&self, layer: Layer, shape: Shape, prefix: Prefix) -> Part {
         assert_eq!(prefix.depth(), shape.part_depth);
         Part { ledger: self.ledger, layer, prefix, chunk_depth: shape.chunk_depth }
     }
@@ -158,6 +156,17 @@ impl HistoryStore {
         manifest: &Manifest,
         wanted: &[Prefix],
         sink: Sink<'_>,
+    ) -> Result<(), HistoryError> {
+        self.read_chunks(layer, manifest, wanted, &decoding(wanted, sink)).await
+    }
+
+    /// The same for the chunks that `wanted` touch.
+    pub(crate) async fn read_chunks(
+        &self,
+        layer: Layer,
+        manifest: &Manifest,
+        wanted: &[Prefix],
+        sink: RawSink<'_>,
     ) -> Result<(), HistoryError> {
         let depth = manifest.shape.part_depth;
         let mut pieces = Vec::new();

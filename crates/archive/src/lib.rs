@@ -13,9 +13,9 @@
 //! | The way in | `history`, `reach`, `listing`, `search` |
 //! | A second store | `copying` |
 //! | Where things are | `spans`, `prefix`, `names` |
-//! | Their bytes | `checksum`, `front`, `versions`, `part` |
+//! | Their bytes | `checksum`, `front`, `versions`, `part`, `stretch` |
 //! | Writing and reading each kind | `store`, `pacing`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
-//! | The past | `changes`, `snapshots`, `packing`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
+//! | The past | `changes`, `snapshots`, `packing`, `merging`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
 //! | Statements | `listed_changes`, `period_file`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep`, `reserve` |
 //! | Tending a store | `owner`, `verifying`, `keeper` |
@@ -42,6 +42,7 @@ mod levels;
 mod listed_changes;
 mod listing;
 mod marks;
+mod merging;
 mod names;
 mod owner;
 mod pacing;
@@ -59,6 +60,7 @@ mod search;
 mod snapshots;
 mod spans;
 mod store;
+mod stretch;
 mod sweep;
 mod traces;
 mod unpacking;

@@ -4,23 +4,27 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use rootbook_hash::{Growing, Lanes};
 use rootbook_protocol::{Digest, Encoded, Header, Record};
-use sha2::{Digest as _, Sha256};
 
-use crate::changes::in_order;
 use crate::error::{HistoryError, require};
 use crate::front::{Front, check_chain};
 use crate::layers::Manifest;
+use crate::merging::{Source, merge};
 use crate::names::{Layer, Name};
 use crate::part::Shape;
 use crate::prefix::Prefix;
 use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
+use crate::stretch::Stretch;
 use crate::versions::Version;
 
 const FRONT_OBJECTS_AT_ONCE: usize = 32;
 /// One is sorted or hashed while another is on its way.
 const PARTS_AT_ONCE: usize = 2;
+/// A check hashes once it has this many records, which a core's cache holds, or this many for each batch.
+const HASHED_AT_ONCE: u64 = 8192;
+const HASHED_FOR_EACH: u64 = 8;
 
 #[derive(Clone, Copy)]
 enum Parts<'a> {
@@ -30,10 +34,11 @@ enum Parts<'a> {
     AllFrom(&'a HistoryStore, Run),
 }
 
-/// One slice of one delta, while it is put together again.
-struct Rebuilt {
-    so_far: Sha256,
-    signed: Digest,
+/// One slice of each of a span's deltas, from the last batch to the first.
+#[derive(Default)]
+struct Signed {
+    heads: Vec<Vec<u8>>,
+    digests: Vec<Digest>,
 }
 
 impl HistoryStore {
@@ -83,14 +88,18 @@ impl HistoryStore {
             if matches!(parts, Parts::Missing) && self.has_only_first_copy(name).await? {
                 return Ok(0);
             }
-            let versions = Mutex::new(Vec::new());
-            let sink = &|found: &[Version]| versions.lock().extend(found);
             if let Parts::AllFrom(source, run) = parts {
-                source.read_changes(run, span.batches(), &[prefix], sink).await?;
-            } else {
-                self.read_sources(span, fronts, prefix, sink).await?;
+                let versions = source.gather(run, span.batches(), &[prefix]).await?;
+                return self.put_part(block, shape, prefix, &versions).await;
             }
-            self.put_part(block, shape, prefix, &in_order(versions.into_inner())).await
+            let sources = Mutex::new(Vec::new());
+            let sink = &|stretch| Source::of(stretch).map(|source| sources.lock().push(source));
+            self.read_sources(span, fronts, prefix, sink).await?;
+            let bytes =
+                merge(self.part(block, shape, prefix), span.batches(), sources.into_inner());
+            let bytes = bytes
+                .map_err(|error| HistoryError::Mismatch(format!("a source of {name} ({error})")))?;
+            self.put(name, bytes).await
         };
         let packs = stream::iter(Vec::from_iter(Prefix::ROOT.at(shape.part_depth))).map(pack);
         let copies = packs.buffered(PARTS_AT_ONCE).try_collect().await?;
@@ -161,12 +170,11 @@ impl HistoryStore {
         manifest: &Manifest,
         slices: Range<usize>,
     ) -> Result<(), HistoryError> {
-        // For each slice, from the last batch to the first.
-        let mut deltas: Vec<Vec<Rebuilt>> = slices.clone().map(|_| Vec::new()).collect();
+        let mut deltas = Vec::from_iter(slices.clone().map(|_| Signed::default()));
         self.each_front(span, last, |front| {
             for (slice, deltas) in slices.clone().zip(&mut deltas) {
-                let so_far = Sha256::new_with_prefix(front.slice_head(slice).encode());
-                deltas.push(Rebuilt { so_far, signed: front.published.table[slice].open });
+                deltas.heads.push(front.slice_head(slice).encode());
+                deltas.digests.push(front.published.table[slice].open);
             }
         })
         .await?;
@@ -183,28 +191,50 @@ impl HistoryStore {
         span: Span,
         manifest: &Manifest,
         slice: usize,
-        mut deltas: Vec<Rebuilt>,
+        signed: Signed,
     ) -> Result<(), HistoryError> {
         let what =
             || format!("slice {slice} of the block from batch {} to {}", span.first, span.last);
         let slice = Prefix::new(self.slicing.bits(), slice as u64);
+        let mut deltas = Growing::new(Lanes::fastest(), signed.heads);
+        let mut unhashed = 0;
         for prefix in slice.at(slice.depth().max(manifest.shape.part_depth)) {
-            let versions = Mutex::new(Vec::new());
-            self.read_layer(Layer::of(span), manifest, &[prefix], &|found| {
-                versions.lock().extend(found)
-            })
-            .await?;
-            let mut record = Vec::new();
-            for version in in_order(versions.into_inner()) {
-                require(span.batches().contains(&version.batch), what)?;
-                record.clear();
-                version.record.write(&mut record);
-                deltas[(span.last - version.batch) as usize].so_far.update(&record);
+            for chunk in self.chunks_in_order(Layer::of(span), manifest, prefix).await? {
+                let mut is_in_span = true;
+                let add = |version: Version| {
+                    let place = span.last.checked_since(version.batch);
+                    match place.and_then(|place| deltas.end_of(place as usize)) {
+                        Some(delta) => version.record.write(delta),
+                        None => is_in_span = false,
+                    }
+                    unhashed += 1;
+                };
+                require(chunk.visit(&[prefix], add).is_ok() && is_in_span, what)?;
+                if unhashed >= HASHED_AT_ONCE.max(HASHED_FOR_EACH * span.count()) {
+                    deltas.hash_so_far();
+                    unhashed = 0;
+                }
             }
         }
-        require(
-            deltas.into_iter().all(|delta| Digest(delta.so_far.finalize().into()) == delta.signed),
-            what,
-        )
+        require(deltas.finish().into_iter().map(Digest).eq(signed.digests), what)
+    }
+
+    /// Each is there once, unless two copies of its part differ in it.
+    async fn chunks_in_order(
+        &self,
+        layer: Layer,
+        manifest: &Manifest,
+        prefix: Prefix,
+    ) -> Result<Vec<Stretch>, HistoryError> {
+        let chunks = Mutex::new(Vec::new());
+        let sink = |chunk| {
+            chunks.lock().push(chunk);
+            Ok(())
+        };
+        self.read_chunks(layer, manifest, &[prefix], &sink).await?;
+        let mut chunks = chunks.into_inner();
+        chunks.sort_by_key(|chunk| chunk.prefix.number());
+        chunks.dedup_by(|one, other| one.prefix == other.prefix && one.bytes == other.bytes);
+        Ok(chunks)
     }
 }

@@ -7,6 +7,7 @@
 //! The layer's manifest has both depths. So the versions under any prefix are found with
 //! two reads: a stretch of the index, and a stretch of the chunks.
 
+use std::convert::Infallible;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use rootbook_protocol::{DecodeError, LedgerId, Reader};
 use crate::checksum::ensure;
 use crate::names::{Layer, Name};
 use crate::prefix::Prefix;
+use crate::stretch::{Form, Stretch};
 use crate::versions::{self, Version};
 
 pub const PREAMBLE: [u8; 4] = *b"RBl\x01";
@@ -82,21 +84,36 @@ impl Part {
 
     /// `versions` are under the part's prefix, in order of path and then of batch.
     pub fn encode(self, mut versions: &[Version]) -> Bytes {
-        let offset = |out: &[u8]| u32::try_from(out.len()).expect("a part is far below 4 GiB");
-        let mut out = vec![0; self.index_of(&[self.prefix]).end as usize];
-        let mut index = PREAMBLE.to_vec();
-        for chunk in self.prefix.at(self.chunk_depth) {
+        let Ok(bytes) = self.encode_with(0, |chunk, out| {
             let count =
                 versions.partition_point(|version| chunk.contains(&version.record.tag.path()));
-            let start = offset(&out);
-            versions::encode(&versions[..count], self.layer.batch(), &mut out);
+            versions::encode(&versions[..count], self.layer.batch(), out);
             versions = &versions[count..];
+            Ok::<_, Infallible>(())
+        });
+        assert!(versions.is_empty(), "every version is under the part's prefix");
+        bytes
+    }
+
+    /// `write` adds each chunk's entries in turn, which may come to about `bytes` in all.
+    pub fn encode_with<E>(
+        self,
+        bytes: usize,
+        mut write: impl FnMut(Prefix, &mut Vec<u8>) -> Result<(), E>,
+    ) -> Result<Bytes, E> {
+        let offset = |out: &[u8]| u32::try_from(out.len()).expect("a part is far below 4 GiB");
+        let index_bytes = self.index_of(&[self.prefix]).end as usize;
+        let mut out = Vec::with_capacity(index_bytes + bytes);
+        out.resize(index_bytes, 0);
+        let mut index = PREAMBLE.to_vec();
+        for chunk in self.prefix.at(self.chunk_depth) {
+            let start = offset(&out);
+            write(chunk, &mut out)?;
             let place = [start, offset(&out), self.checksum(chunk, &out[start as usize..])];
             index.extend(place.into_iter().flat_map(u32::to_be_bytes));
         }
-        assert!(versions.is_empty(), "every version is under the part's prefix");
-        out[..index.len()].copy_from_slice(&index);
-        out.into()
+        out[..index_bytes].copy_from_slice(&index);
+        Ok(out.into())
     }
 
     /// From the first chunk that `wanted` touch to the last. They are inside the part, and in order.
@@ -137,18 +154,12 @@ impl Part {
         Ok(places)
     }
 
-    /// What the chunk at the start of `bytes` has under `wanted`.
-    pub fn decode(
-        self,
-        place: &Place,
-        wanted: &[Prefix],
-        bytes: &[u8],
-    ) -> Result<Vec<Version>, DecodeError> {
-        let bytes = Reader::new(bytes).take((place.bytes.end - place.bytes.start) as usize)?;
-        ensure(self.checksum(place.chunk, bytes) == place.checksum, "a chunk fails its checksum")?;
-        let is_all_wanted = wanted[0].depth() <= self.chunk_depth;
-        versions::decode(bytes, self.layer.batch(), |tag| {
-            is_all_wanted || Prefix::any_contains(wanted, &tag.path())
-        })
+    /// The chunk at the start of `bytes`.
+    pub fn chunk(self, place: &Place, mut bytes: Bytes) -> Result<Stretch, DecodeError> {
+        let length = (place.bytes.end - place.bytes.start) as usize;
+        Reader::new(&bytes).take(length)?;
+        bytes.truncate(length);
+        ensure(self.checksum(place.chunk, &bytes) == place.checksum, "a chunk fails its checksum")?;
+        Ok(Stretch { bytes, form: Form::Chunk, prefix: place.chunk, first: self.layer.batch() })
     }
 }

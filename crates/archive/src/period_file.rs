@@ -17,14 +17,13 @@ use rootbook_protocol::{BatchId, BatchNumber, Keyring, Path, Period, Reader, Tag
 use tokio::sync::Notify;
 
 use crate::batch_file::FillError;
-use crate::changes::in_order;
 use crate::checksum;
 use crate::error::HistoryError;
 use crate::past_batch::PastBatch;
 use crate::prefix::Prefix;
 use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
-use crate::versions::{self, Version, is_one_entry};
+use crate::versions::{self, Entry, Version, in_order, is_one_entry};
 
 /// A piece with more is cut in four. So many take about 150 MB while they are sorted.
 const MOST_VERSIONS: usize = 1 << 20;
@@ -230,8 +229,9 @@ impl PeriodFile {
         let mut found = Vec::new();
         while !reader.rest().is_empty() {
             let start = reader.rest();
-            let read =
-                versions::decode_entry(&mut reader, self.opening, |it| it == tag, &mut found);
+            let read = Entry::read(&mut reader, self.opening).and_then(|entry| {
+                if entry.tag() == *tag { entry.visit(|it| found.push(it)) } else { Ok(()) }
+            });
             read.and_then(|()| checksum::check(start, &mut reader)).map_err(|error| {
                 io::Error::other(format!("the local copy of the period is damaged: {error}"))
             })?;

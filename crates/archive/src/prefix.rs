@@ -1,8 +1,10 @@
 //! The paths under one node of the tree. Slices, parts, cells and chunks are all such.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use rootbook_protocol::{Path, Tag};
+
+use crate::versions::start_of;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Prefix {
@@ -21,8 +23,7 @@ impl Prefix {
     }
 
     pub fn of(path: &Path, depth: usize) -> Self {
-        let leading = u64::from_be_bytes(*path.0.first_chunk().expect("a path has 32 bytes"));
-        Self::new(depth, leading.unbounded_shr(64 - depth as u32))
+        Self::new(depth, start_of(path).unbounded_shr(64 - depth as u32))
     }
 
     /// The narrowest that hold these entries, in order and each once.
@@ -35,9 +36,18 @@ impl Prefix {
 
     /// `all` are of one depth, and in order.
     pub(crate) fn any_contains(all: &[Self], path: &Path) -> bool {
-        all.first().is_some_and(|first| {
-            all.binary_search_by_key(&Self::of(path, first.depth).number, |it| it.number).is_ok()
-        })
+        all.first().is_some_and(|first| Self::any_is(all, Self::of(path, first.depth)))
+    }
+
+    /// `all` are of the depth of `one`, and in order.
+    pub(crate) fn any_is(all: &[Self], one: Self) -> bool {
+        all.binary_search_by_key(&one.number, |it| it.number).is_ok()
+    }
+
+    /// Of its paths, by their first 64 bits.
+    pub(crate) fn starts(self) -> RangeInclusive<u64> {
+        let first = self.number.unbounded_shl(64 - self.depth as u32);
+        first..=first | u64::MAX >> self.depth
     }
 
     /// Its ancestor at `depth`, or its first descendant.

@@ -10,7 +10,6 @@ use rootbook_protocol::{
 };
 
 use crate::cells::{MAX_DEPTH, cell_depth, join};
-use crate::changes::in_order;
 use crate::error::{HistoryError, is_sound, require};
 use crate::front::{Front, SliceNote};
 use crate::layers::{Manifest, Top};
@@ -19,7 +18,7 @@ use crate::part::Shape;
 use crate::prefix::Prefix;
 use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
-use crate::versions::Version;
+use crate::versions::{Version, in_order};
 
 /// A snapshot that is being written. Its parts may be written in any order, or at once.
 pub struct Snapshot<'a> {

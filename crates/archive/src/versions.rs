@@ -9,7 +9,7 @@
 //! A varint has seven bits to a byte, the lowest first, and the top bit set in all but its last.
 
 use rootbook_hash::Lanes;
-use rootbook_protocol::{Amount, BatchNumber, DecodeError, OpenRecord, Reader, Tag};
+use rootbook_protocol::{Amount, BatchNumber, DecodeError, OpenRecord, Path, Reader, Tag};
 
 use crate::checksum::ensure;
 
@@ -17,6 +17,17 @@ use crate::checksum::ensure;
 const LENGTHS: u8 = 17;
 const MOST_ZEROS: u8 = 14;
 const HASHED_AT_ONCE: usize = 1024;
+/// Of a tag and an asset index.
+const NAME_BYTES: usize = 34;
+const POWERS_OF_TEN: [u64; MOST_ZEROS as usize + 1] = {
+    let mut powers = [1; MOST_ZEROS as usize + 1];
+    let mut zeros = 1;
+    while zeros < powers.len() {
+        powers[zeros] = 10 * powers[zeros - 1];
+        zeros += 1;
+    }
+    powers
+};
 
 /// An entry's amount from one batch on. Zero is a delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,20 +36,41 @@ pub struct Version {
     pub record: OpenRecord,
 }
 
+/// An entry as it lies in a layer, with its amounts left as they are.
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub name: &'a [u8; NAME_BYTES],
+    /// Its versions, from the first one's amount on.
+    amounts: &'a [u8],
+    count: u64,
+    pub first: BatchNumber,
+    pub last: BatchNumber,
+}
+
 pub fn is_one_entry(one: &Version, other: &Version) -> bool {
     one.record.tag == other.record.tag && one.record.asset == other.record.asset
 }
 
-/// By path and then by batch.
-pub fn sort(versions: &mut Vec<Version>) {
+/// Its first 64 bits.
+pub fn start_of(path: &Path) -> u64 {
+    u64::from_be_bytes(path.0.as_chunks().0[0])
+}
+
+/// By path and then by batch, each once.
+pub fn in_order(mut versions: Vec<Version>) -> Vec<Version> {
+    sort(&mut versions);
+    versions.dedup();
+    versions
+}
+
+fn sort(versions: &mut Vec<Version>) {
     // Each key is the start of a path, and then a place. Plain numbers sort fastest.
     let places = versions.len().next_power_of_two() as u64 - 1;
     let mut keys = Vec::with_capacity(versions.len());
     for chunk in versions.chunks(HASHED_AT_ONCE) {
         let tags = Vec::from_iter(chunk.iter().map(|version| version.record.tag));
         for path in Lanes::fastest().paths(&tags) {
-            let start = u64::from_be_bytes(path.0.as_chunks().0[0]);
-            keys.push(start & !places | keys.len() as u64);
+            keys.push(start_of(&path) & !places | keys.len() as u64);
         }
     }
     if !keys.is_sorted() {
@@ -58,60 +90,105 @@ pub fn sort(versions: &mut Vec<Version>) {
 
 /// Each entry's versions are together, and their batches rise from `first`.
 pub fn encode(versions: &[Version], first: BatchNumber, out: &mut Vec<u8>) {
-    for entry in versions.chunk_by(is_one_entry) {
-        out.extend(entry[0].record.tag.0);
-        out.extend(entry[0].record.asset.to_be_bytes());
-        write_varint(entry.len() as u64, out);
-        let mut before = first;
-        for version in entry {
-            write_varint(version.batch.checked_since(before).expect("batches rise"), out);
-            write_amount(version.record.amount, out);
-            before = version.batch;
-        }
-    }
-}
-
-pub fn decode(
-    bytes: &[u8],
-    first: BatchNumber,
-    is_wanted: impl Fn(&Tag) -> bool,
-) -> Result<Vec<Version>, DecodeError> {
-    let mut reader = Reader::new(bytes);
-    let mut versions = Vec::new();
-    while !reader.rest().is_empty() {
-        decode_entry(&mut reader, first, &is_wanted, &mut versions)?;
-    }
-    Ok(versions)
+    versions.chunk_by(is_one_entry).for_each(|entry| encode_entry(entry, first, out));
 }
 
 #[inline]
-pub fn decode_entry(
-    reader: &mut Reader<'_>,
+pub fn encode_entry(entry: &[Version], first: BatchNumber, out: &mut Vec<u8>) {
+    out.extend_from_slice(&entry[0].record.tag.0);
+    out.extend_from_slice(&entry[0].record.asset.to_be_bytes());
+    write_varint(entry.len() as u64, out);
+    let mut before = first;
+    for version in entry {
+        write_varint(version.batch.checked_since(before).expect("batches rise"), out);
+        write_amount(version.record.amount, out);
+        before = version.batch;
+    }
+}
+
+/// Makes one entry of `pieces`, which have one name, and whose batches rise from `first`.
+#[inline]
+pub fn join<'a>(
+    pieces: impl Iterator<Item = &'a Entry<'a>> + Clone,
+    first: BatchNumber,
+    out: &mut Vec<u8>,
+) {
+    out.extend_from_slice(pieces.clone().next().expect("there is a piece").name);
+    write_varint(pieces.clone().map(|piece| piece.count).sum(), out);
+    let mut before = first;
+    for piece in pieces {
+        write_varint(piece.first.checked_since(before).expect("batches rise"), out);
+        out.extend_from_slice(piece.amounts);
+        before = piece.last;
+    }
+}
+
+/// Shows `look` each version of the wanted entries in `bytes`, whose layer begins with `first`.
+#[inline]
+pub fn visit(
+    bytes: &[u8],
     first: BatchNumber,
     is_wanted: impl Fn(&Tag) -> bool,
-    versions: &mut Vec<Version>,
+    mut look: impl FnMut(Version),
 ) -> Result<(), DecodeError> {
-    let tag = Tag(reader.array()?);
-    let asset = reader.u16()?;
-    let count = read_varint(reader)?;
-    if !is_wanted(&tag) {
-        return (0..count).try_for_each(|_| skip_version(reader));
-    }
-    let mut batch = first;
-    for _ in 0..count {
-        batch = batch.saturating_add(read_varint(reader)?);
-        let record = OpenRecord { tag, asset, amount: read_amount(reader)? };
-        versions.push(Version { batch, record });
+    let mut reader = Reader::new(bytes);
+    while !reader.rest().is_empty() {
+        let entry = Entry::read(&mut reader, first)?;
+        if is_wanted(&entry.tag()) {
+            entry.visit(&mut look)?;
+        }
     }
     Ok(())
 }
 
-fn skip_version(reader: &mut Reader<'_>) -> Result<(), DecodeError> {
-    while reader.u8()? >= 0x80 {}
+impl<'a> Entry<'a> {
+    /// Of a layer that begins with `layer_first`.
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>, layer_first: BatchNumber) -> Result<Self, DecodeError> {
+        let name = reader.take(NAME_BYTES)?.try_into().expect("it took that many");
+        let count = read_varint(reader)?;
+        ensure(count > 0, "an entry has no version")?;
+        let first = layer_first.saturating_add(read_varint(reader)?);
+        let start = reader.rest();
+        let mut last = first;
+        skip_amount(reader)?;
+        for _ in 1..count {
+            last = last.saturating_add(read_varint(reader)?);
+            skip_amount(reader)?;
+        }
+        let amounts = &start[..start.len() - reader.rest().len()];
+        Ok(Self { name, amounts, count, first, last })
+    }
+
+    #[inline]
+    pub fn tag(&self) -> Tag {
+        Tag(*self.name.first_chunk().expect("a name begins with its tag"))
+    }
+
+    #[inline]
+    pub fn visit(&self, mut look: impl FnMut(Version)) -> Result<(), DecodeError> {
+        let tag = self.tag();
+        let asset = u16::from_be_bytes(*self.name.last_chunk().expect("it ends with its asset"));
+        let mut reader = Reader::new(self.amounts);
+        let mut batch = self.first;
+        loop {
+            let record = OpenRecord { tag, asset, amount: read_amount(&mut reader)? };
+            look(Version { batch, record });
+            if reader.rest().is_empty() {
+                return Ok(());
+            }
+            batch = batch.saturating_add(read_varint(&mut reader)?);
+        }
+    }
+}
+
+#[inline]
+fn skip_amount(reader: &mut Reader<'_>) -> Result<(), DecodeError> {
     let shape = reader.u8()?;
     reader.take((shape % LENGTHS).into()).map(drop)
 }
 
+#[inline]
 fn write_varint(mut number: u64, out: &mut Vec<u8>) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
@@ -120,6 +197,7 @@ fn write_varint(mut number: u64, out: &mut Vec<u8>) {
     out.push(number as u8);
 }
 
+#[inline]
 fn read_varint(reader: &mut Reader<'_>) -> Result<u64, DecodeError> {
     let mut number = 0;
     for shift in (0..63).step_by(7) {
@@ -132,34 +210,78 @@ fn read_varint(reader: &mut Reader<'_>) -> Result<u64, DecodeError> {
     Err(DecodeError::Invalid("a number is too long"))
 }
 
-fn write_amount(Amount(mut digits): Amount, out: &mut Vec<u8>) {
-    let mut zeros = 0;
-    for (step, power) in [(8, 100_000_000), (4, 10_000), (2, 100), (1, 10)] {
-        // A multiple of 10^n is one of 2^n, which is quicker to see.
-        let may_divide = zeros + step <= MOST_ZEROS && digits.trailing_zeros() >= step.into();
-        if may_divide && digits % power == 0 {
-            digits /= power;
-            zeros += step;
+/// `number` over `10^ZEROS`, if that leaves nothing. A division of 128 bits would be a call.
+///
+/// Multiplying by an odd number's inverse takes each of its multiples to the quotient. It is one to one,
+/// so every other number goes to something larger than any quotient.
+#[inline]
+fn without_zeros<const ZEROS: u32>(number: u128) -> Option<u128> {
+    let (inverse, largest) = const {
+        let odd = 5u128.pow(ZEROS);
+        // Each of Newton's steps doubles the bits that are right.
+        let mut inverse = odd;
+        while odd.wrapping_mul(inverse) != 1 {
+            inverse = inverse.wrapping_mul(2u128.wrapping_sub(odd.wrapping_mul(inverse)));
         }
-    }
-    let bytes = digits.to_be_bytes();
-    let bytes = &bytes[digits.leading_zeros() as usize / 8..];
-    out.push(zeros * LENGTHS + bytes.len() as u8);
-    out.extend(bytes);
+        (inverse, u128::MAX / odd)
+    };
+    let quotient = (number >> ZEROS).wrapping_mul(inverse);
+    (number.trailing_zeros() >= ZEROS && quotient <= largest).then_some(quotient)
 }
 
+#[inline]
+fn write_amount(Amount(mut digits): Amount, out: &mut Vec<u8>) {
+    let mut zeros = 0;
+    let mut strip = |step: u8, without: fn(u128) -> Option<u128>| {
+        if let Some(fewer) = without(digits).filter(|_| zeros + step <= MOST_ZEROS) {
+            digits = fewer;
+            zeros += step;
+        }
+    };
+    strip(8, without_zeros::<8>);
+    strip(4, without_zeros::<4>);
+    strip(2, without_zeros::<2>);
+    strip(1, without_zeros::<1>);
+    let unused = digits.leading_zeros() / 8;
+    out.push(zeros * LENGTHS + (16 - unused as u8));
+    // A copy of fixed size is far cheaper.
+    out.extend_from_slice(&digits.unbounded_shl(8 * unused).to_be_bytes());
+    out.truncate(out.len() - unused as usize);
+}
+
+#[inline]
 fn read_amount(reader: &mut Reader<'_>) -> Result<Amount, DecodeError> {
     let shape = reader.u8()?;
-    ensure(shape / LENGTHS <= MOST_ZEROS, "an amount has an unknown form")?;
+    let power = POWERS_OF_TEN.get(usize::from(shape / LENGTHS));
+    let power = *power.ok_or(DecodeError::Invalid("an amount has an unknown form"))?;
     let bytes = reader.take((shape % LENGTHS).into())?;
     let digits = bytes.iter().fold(0, |digits, &byte| digits << 8 | u128::from(byte));
-    let amount = 10u128.pow((shape / LENGTHS).into()).checked_mul(digits);
+    let amount = digits.checked_mul(power.into());
     amount.map(Amount).ok_or(DecodeError::Invalid("an amount is too large"))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn decode(bytes: &[u8], first: BatchNumber) -> Result<Vec<Version>, DecodeError> {
+        let mut versions = Vec::new();
+        visit(bytes, first, |_| true, |version| versions.push(version)).map(|()| versions)
+    }
+
+    #[test]
+    fn zeros_come_off_just_as_by_division() {
+        let powers = (0..39).map(|zeros| 10u128.pow(zeros)).chain((0..55).map(|it| 5u128.pow(it)));
+        for power in powers {
+            for number in [0, power - 1, power, power << 1, power << 8, u128::MAX / power * power] {
+                let divided = |by: u128| (number % by == 0).then_some(number / by);
+                assert_eq!(without_zeros::<1>(number), divided(10));
+                assert_eq!(without_zeros::<2>(number), divided(100));
+                assert_eq!(without_zeros::<4>(number), divided(10_000));
+                assert_eq!(without_zeros::<8>(number), divided(100_000_000));
+            }
+        }
+    }
 
     #[test]
     fn amounts_of_every_length_and_roundness_come_back_and_no_bytes_panic() {
@@ -176,11 +298,11 @@ mod tests {
         let versions: Vec<_> = powers.flat_map(near).zip(0..).map(version).collect();
         let mut bytes = Vec::new();
         encode(&versions, BatchNumber(7), &mut bytes);
-        assert_eq!(decode(&bytes, BatchNumber(7), |_| true).as_ref(), Ok(&versions));
+        assert_eq!(decode(&bytes, BatchNumber(7)).as_ref(), Ok(&versions));
         for place in (0..bytes.len()).filter(|&place| bytes[place] != 0xff) {
             let mut damaged = bytes.clone();
             damaged[place] = 0xff;
-            assert_ne!(decode(&damaged, BatchNumber(7), |_| true).as_ref(), Ok(&versions));
+            assert_ne!(decode(&damaged, BatchNumber(7)).as_ref(), Ok(&versions));
         }
     }
 
@@ -218,8 +340,7 @@ mod tests {
         let mut chunk = Vec::new();
         encode(&Vec::from_iter((0..396).map(version)), BatchNumber(0), &mut chunk);
         let began = std::time::Instant::now();
-        let count =
-            |_| decode(std::hint::black_box(&chunk), BatchNumber(0), |_| true).unwrap().len();
+        let count = |_| decode(std::hint::black_box(&chunk), BatchNumber(0)).unwrap().len();
         let decoded: usize = (0..100_000).map(count).sum();
         assert_eq!(decoded, 39_600_000);
         println!("{:.0} million a second", decoded as f64 / 1e6 / began.elapsed().as_secs_f64());

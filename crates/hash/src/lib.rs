@@ -15,6 +15,7 @@ mod avx512;
 #[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
 mod constants;
 mod entries;
+mod growing;
 mod kernels;
 mod messages;
 mod portable;
@@ -26,6 +27,7 @@ mod tags;
 mod wide;
 
 pub use entries::{Hashable, UnknownAsset};
+pub use growing::Growing;
 pub use kernels::Digest;
 use kernels::{Block, Kernels, START};
 use portable::Portable;

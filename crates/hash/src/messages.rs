@@ -7,7 +7,7 @@ const PADDING_BYTES: usize = 9;
 /// Messages padded at a time: enough to fill the lanes, few enough to stay in the first cache.
 pub const GROUP: usize = 32;
 /// Long messages in progress at a time. More than fill the lanes, since some end early.
-const LONG_GROUP: usize = 64;
+pub const LONG_GROUP: usize = 64;
 
 /// A state from which messages go on, and how many bytes led to it.
 #[derive(Clone, Copy)]
@@ -23,14 +23,25 @@ impl Start {
 impl Lanes {
     /// SHA-256 of each message, whatever their lengths. It takes 32 or more to fill the lanes.
     pub fn long_messages(self, messages: &[&[u8]]) -> Vec<Digest> {
-        let mut digests = vec![START; messages.len()];
-        for (messages, states) in messages.chunks(LONG_GROUP).zip(digests.chunks_mut(LONG_GROUP)) {
+        self.long_messages_from(|_| Start::FRESH, messages)
+    }
+
+    /// The same for what is left of each, after its `start`.
+    pub(crate) fn long_messages_from(
+        self,
+        start: impl Fn(usize) -> Start,
+        messages: &[&[u8]],
+    ) -> Vec<Digest> {
+        let mut digests = Vec::from_iter((0..messages.len()).map(|i| start(i).state));
+        let groups = messages.chunks(LONG_GROUP).zip(digests.chunks_mut(LONG_GROUP));
+        for (first, (messages, states)) in (0..).step_by(LONG_GROUP).zip(groups) {
             let mut ends = vec![[[0; 64]; 2]; messages.len()];
             let (mut bodies, mut tails) = ([&[][..]; LONG_GROUP], [&[][..]; LONG_GROUP]);
             for (i, (message, end)) in messages.iter().zip(&mut ends).enumerate() {
                 let (body, rest) = message.as_chunks();
                 end[0][..rest.len()].copy_from_slice(rest);
-                (bodies[i], tails[i]) = (body, pad(end, rest.len(), message.len()));
+                let total = start(first + i).bytes + message.len();
+                (bodies[i], tails[i]) = (body, pad(end, rest.len(), total));
             }
             self.compress_uneven(states, &mut bodies[..messages.len()]);
             self.compress_uneven(states, &mut tails[..messages.len()]);
@@ -81,7 +92,7 @@ impl Lanes {
 
     /// Takes each state through its message. All go on together until the shortest ends, and the
     /// rest then close ranks, so only the last set of lanes is ever partly empty.
-    fn compress_uneven(self, states: &mut [Digest], messages: &mut [&[Block]]) {
+    pub(crate) fn compress_uneven(self, states: &mut [Digest], messages: &mut [&[Block]]) {
         let mut places = [0; LONG_GROUP];
         let mut running = [START; LONG_GROUP];
         let mut steps = [&[][..]; LONG_GROUP];

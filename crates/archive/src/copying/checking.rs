@@ -139,7 +139,7 @@ impl Pass<'_> {
         &self,
         name: Name,
         first: u8,
-        check: impl Fn(&[u8]) -> Result<(), DecodeError>,
+        check: impl Fn(&Bytes) -> Result<(), DecodeError>,
     ) -> Result<u8, HistoryError> {
         let check = &check;
         let sound = self.source.store.get(name, first, |stored| async move {
@@ -153,13 +153,13 @@ impl Pass<'_> {
     }
 }
 
-fn check_part(part: Part, bytes: &[u8]) -> Result<(), DecodeError> {
+fn check_part(part: Part, bytes: &Bytes) -> Result<(), DecodeError> {
     let index = part.index_of(&[part.prefix]);
     let mut reader = Reader::new(bytes);
     reader.take(index.start as usize)?;
     let places = part.places(&[part.prefix], reader.take((index.end - index.start) as usize)?)?;
     places.iter().try_for_each(|place| {
         let chunk = reader.take((place.bytes.end - place.bytes.start) as usize)?;
-        part.decode(place, &[part.prefix], chunk).map(drop)
+        part.chunk(place, bytes.slice_ref(chunk))?.visit(&[part.prefix], drop)
     })
 }
