@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use parking_lot::Mutex;
-use rootbook_io::{Counter, Gauge, Host, Labelled};
+use rootbook_io::{Counter, Gauge, Host, Labelled, Metrics};
 use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -32,6 +32,8 @@ use crate::owner::Owner;
 const LOOK: Duration = Duration::from_millis(250);
 const SECOND: Duration = Duration::from_secs(1);
 const MINUTE: Duration = Duration::from_secs(60);
+/// A small block, a medium one, and a large one or a snapshot.
+const JOBS_AT_ONCE: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -74,6 +76,7 @@ pub struct Keeper {
     /// Since when each chore has had work without a break.
     behind_since: Mutex<[Option<Instant>; Chore::LABELS.len()]>,
     behind_seconds: Labelled<Gauge>,
+    held_bytes: Gauge,
     faults: Gauge,
     mended: Counter,
     removed: Counter,
@@ -93,6 +96,11 @@ fn is_urgent(name: Name) -> bool {
         Name::Manifest(layer) | Name::Part(layer, _) => matches!(layer, Layer::Snapshot(..)),
         _ => matches!(name, Name::Batch(_) | Name::Assets(_)),
     }
+}
+
+fn held_bytes(metrics: &Metrics) -> Gauge {
+    metrics
+        .gauge("keeper_memory_bytes", "What is set aside for the parts of layers that are in hand")
 }
 
 impl Keeper {
@@ -115,6 +123,7 @@ impl Keeper {
                 "How long a chore in the store has had work outstanding",
                 ["chore"],
             ),
+            held_bytes: held_bytes(metrics),
             faults: metrics.gauge("store_faults", "Lost or damaged objects that cannot be mended"),
             mended: metrics.counter("store_mended", "Lost or damaged objects written again"),
             removed: metrics.counter("store_removed", "Objects removed as no longer kept"),

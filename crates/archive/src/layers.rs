@@ -37,6 +37,13 @@ pub struct Top {
     pub cells: Vec<Subtree>,
 }
 
+impl Manifest {
+    /// All that reading its parts takes.
+    pub fn without_top(&self) -> Self {
+        Self { shape: self.shape, copies: self.copies.clone(), top: None }
+    }
+}
+
 impl Encoded for Manifest {
     fn write(&self, out: &mut Vec<u8>) {
         assert_eq!(self.copies.len(), 1 << self.shape.part_depth);

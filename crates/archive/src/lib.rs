@@ -15,19 +15,21 @@
 //! | Where things are | `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part`, `stretch` |
 //! | Writing and reading each kind | `store`, `pacing`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
-//! | The past | `changes`, `snapshots`, `packing`, `merging`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
+//! | The past | `changes`, `snapshots`, `packing`, `merging`, `block_check`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
 //! | Statements | `listed_changes`, `period_file`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep`, `reserve` |
-//! | Tending a store | `owner`, `verifying`, `keeper` |
+//! | Tending a store | `owner`, `verifying`, `keeper`, `crew` |
 
 mod batch_file;
 mod batches;
+mod block_check;
 mod cells;
 mod changes;
 mod checksum;
 mod copying;
 mod cosignatures;
 mod coverage;
+mod crew;
 mod dates;
 mod documents;
 mod entries;

@@ -35,6 +35,11 @@ pub trait Owner: Send + Sync {
         0
     }
 
+    /// For all that its keeper makes at once.
+    fn memory_bytes(&self) -> u64 {
+        768 << 20
+    }
+
     /// The keeper of rank 0 works at once. Each higher rank waits longer for the others.
     fn rank(&self) -> u32 {
         0

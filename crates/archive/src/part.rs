@@ -40,6 +40,11 @@ impl Shape {
             chunk_depth: depth(CHUNK_VERSIONS.min(part_versions.isqrt())),
         }
     }
+
+    /// At most, in a prefix of this depth, if paths are spread evenly.
+    pub fn versions_at(self, depth: usize) -> u64 {
+        CHUNK_VERSIONS << self.chunk_depth.saturating_sub(depth)
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -1,6 +1,7 @@
 //! Writing every entry of one batch, and reading what a snapshot says of its batch.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rootbook_hash::Lanes;
@@ -8,8 +9,10 @@ use rootbook_protocol::{
     AssetList, BatchNumber, Blinder, Header, Leaf, OpenRecord, Published, Record, SliceSummary,
     Subtree, Totals,
 };
+use rootbook_store::hash_all;
 
 use crate::cells::{MAX_DEPTH, cell_depth, join};
+use crate::crew::side_by_side;
 use crate::error::{HistoryError, is_sound, require};
 use crate::front::{Front, SliceNote};
 use crate::layers::{Manifest, Top};
@@ -20,9 +23,12 @@ use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
 use crate::versions::{Version, in_order};
 
+/// Of memory: its record and its last change, their hashes, and its bytes.
+const BYTES_PER_ENTRY: u64 = 400;
+
 /// A snapshot that is being written. Its parts may be written in any order, or at once.
-pub struct Snapshot<'a> {
-    store: &'a HistoryStore,
+pub struct Snapshot {
+    store: HistoryStore,
     layer: Layer,
     shape: Shape,
     cell_depth: usize,
@@ -38,6 +44,12 @@ pub struct WrittenPart {
     totals_by_slice: BTreeMap<usize, Totals>,
 }
 
+/// Of all the parts under some prefix, in order.
+struct Made {
+    copies: Vec<u8>,
+    cells: Vec<Subtree>,
+}
+
 /// Checks that `records` could be the entries under `prefix`.
 pub fn leaves(
     records: &[OpenRecord],
@@ -51,7 +63,15 @@ pub fn leaves(
     leaves.ok_or_else(|| HistoryError::Mismatch("an entry's asset, amount or place".into()))
 }
 
-impl Snapshot<'_> {
+/// The subtree at `depth` over `leaves`, which are in order.
+fn subtree(leaves: &[Leaf], depth: usize) -> Subtree {
+    let lanes = Lanes::fastest();
+    let paths = Vec::from_iter(leaves.iter().map(|leaf| leaf.path));
+    let value_hashes = Vec::from_iter(leaves.iter().map(|leaf| leaf.value_hash));
+    hash_all(lanes, &paths, &lanes.leaves(&paths, &value_hashes), depth as u32)
+}
+
+impl Snapshot {
     pub fn parts(&self) -> impl Iterator<Item = Prefix> + use<> {
         Prefix::ROOT.at(self.shape.part_depth)
     }
@@ -66,7 +86,7 @@ impl Snapshot<'_> {
         let start = |cell| {
             leaves.partition_point(|leaf| Prefix::of(&leaf.path, self.cell_depth).number() < cell)
         };
-        let cell = |cell| Subtree::of(&leaves[start(cell)..start(cell + 1)], self.cell_depth);
+        let cell = |cell| subtree(&leaves[start(cell)..start(cell + 1)], self.cell_depth);
         let cells = prefix.numbers_at(self.cell_depth).map(cell).collect();
         let mut totals_by_slice = BTreeMap::<_, Totals>::new();
         for (record, leaf) in records.iter().zip(leaves) {
@@ -79,32 +99,59 @@ impl Snapshot<'_> {
     }
 
     /// Makes the snapshot count, if its parts give the signed root and totals.
-    pub async fn finish(self, mut parts: Vec<WrittenPart>) -> Result<(), HistoryError> {
-        let what = || format!("the snapshot of batch {}", self.layer.batch());
+    pub async fn finish(self, parts: Vec<WrittenPart>) -> Result<(), HistoryError> {
+        self.conclude(self.sum_up(Prefix::ROOT, parts)?).await
+    }
+
+    /// Writes the parts under `share` from a `run` of `source`.
+    async fn derive_under(
+        self: &Arc<Self>,
+        share: Prefix,
+        source: &HistoryStore,
+        run: Run,
+    ) -> Result<Made, HistoryError> {
+        let (snapshot, source) = (self.clone(), source.clone());
+        let parts = share.at(self.shape.part_depth).map(move |prefix| {
+            let (snapshot, source) = (snapshot.clone(), source.clone());
+            async move {
+                let records = source.claimed_entries(run, snapshot.layer.batch(), prefix).await?;
+                snapshot.put_part(prefix, &records).await
+            }
+        });
+        self.sum_up(share, self.store.each_snapshot_part(self.shape, parts).await?)
+    }
+
+    /// `share` has whole slices, whose totals `parts` must give.
+    fn sum_up(&self, share: Prefix, mut parts: Vec<WrittenPart>) -> Result<Made, HistoryError> {
+        let what = || what(self.layer);
         parts.sort_by_key(|part| part.prefix.number());
-        require(parts.iter().map(|part| part.prefix).eq(self.parts()), what)?;
-        let cells: Vec<_> = parts.iter().flat_map(|part| &part.cells).copied().collect();
-        // A vast ledger has more parts than cells are stored.
-        let cells: Vec<_> =
-            cells.chunks(1 << self.cell_depth.saturating_sub(MAX_DEPTH)).map(join).collect();
-        require(join(&cells).root() == self.front.header().post_root, what)?;
-        for (slice, note) in self.front.slices.iter().enumerate() {
+        require(parts.iter().map(|part| part.prefix).eq(share.at(self.shape.part_depth)), what)?;
+        for slice in share.numbers_at(self.store.slicing.bits()).map(|slice| slice as usize) {
             let mut totals = Totals::default();
             for part in parts.iter().filter_map(|part| part.totals_by_slice.get(&slice)) {
                 totals.merge(part);
             }
-            let commitment = Totals::commitment(&totals.digest(), &note.blinder);
-            require(
-                note.blinder == Blinder::ZERO
-                    || commitment == self.front.published.table[slice].totals,
-                what,
-            )?;
+            let blinder = self.front.slices[slice].blinder;
+            let commitment = Totals::commitment(&totals.digest(), &blinder);
+            let signed = self.front.published.table[slice].totals;
+            require(blinder == Blinder::ZERO || commitment == signed, what)?;
         }
-        let copies = parts.iter().map(|part| part.copy).collect();
-        let manifest =
-            Manifest { shape: self.shape, copies, top: Some(Top { front: self.front, cells }) };
-        self.store.put_manifest(self.layer, &manifest).await
+        let cells: Vec<_> = parts.iter().flat_map(|part| &part.cells).copied().collect();
+        // A vast ledger has more parts than cells are stored.
+        let cells =
+            cells.chunks(1 << self.cell_depth.saturating_sub(MAX_DEPTH)).map(join).collect();
+        Ok(Made { copies: parts.iter().map(|part| part.copy).collect(), cells })
     }
+
+    async fn conclude(&self, Made { copies, cells }: Made) -> Result<(), HistoryError> {
+        require(join(&cells).root() == self.front.header().post_root, || what(self.layer))?;
+        let top = Some(Top { front: self.front.clone(), cells });
+        self.store.put_manifest(self.layer, &Manifest { shape: self.shape, copies, top }).await
+    }
+}
+
+fn what(layer: Layer) -> String {
+    format!("the snapshot of batch {}", layer.batch())
 }
 
 impl HistoryStore {
@@ -115,7 +162,7 @@ impl HistoryStore {
         life: Life,
         published: Published,
         blinders: &[Blinder],
-    ) -> Result<Snapshot<'_>, HistoryError> {
+    ) -> Result<Snapshot, HistoryError> {
         let header = published.header();
         let is_bound = header.ledger == self.ledger
             && blinders.len() == published.table.len()
@@ -128,7 +175,7 @@ impl HistoryStore {
         let cell_depth = cell_depth(entries, 0).max(shape.part_depth);
         let slices = blinders.iter().map(|&blinder| SliceNote { blinder, changes: 0 }).collect();
         Ok(Snapshot {
-            store: self,
+            store: self.clone(),
             layer,
             shape,
             cell_depth,
@@ -137,7 +184,7 @@ impl HistoryStore {
         })
     }
 
-    /// Makes a snapshot from the store alone, a part at a time, with no tree. While an earlier one
+    /// Makes a snapshot from the store alone, with no tree. While an earlier one
     /// is kept, calling again mends a damaged snapshot.
     pub async fn derive_snapshot(
         &self,
@@ -156,35 +203,75 @@ impl HistoryStore {
         life: Life,
         header: &Header,
     ) -> Result<(), HistoryError> {
-        let front = source.front(run, header).await?;
-        let blinders: Vec<_> = front.slices.iter().map(|note| note.blinder).collect();
-        let snapshot = self.begin_snapshot(life, front.published, &blinders).await?;
-        let mut parts = Vec::new();
-        for prefix in snapshot.parts() {
-            let records = source.claimed_entries(run, header.batch, prefix).await?;
-            parts.push(snapshot.put_part(prefix, &records).await?);
-        }
-        snapshot.finish(parts).await
+        let snapshot = self.begin_from(source, run, life, header).await?;
+        snapshot.conclude(snapshot.derive_under(Prefix::ROOT, source, run).await?).await
     }
 
-    /// Reads the whole snapshot, a part at a time. It must give the signed root.
+    async fn begin_from(
+        &self,
+        source: &Self,
+        run: Run,
+        life: Life,
+        header: &Header,
+    ) -> Result<Arc<Snapshot>, HistoryError> {
+        let front = source.front(run, header).await?;
+        let blinders: Vec<_> = front.slices.iter().map(|note| note.blinder).collect();
+        self.begin_snapshot(life, front.published, &blinders).await.map(Arc::new)
+    }
+
+    /// With no crew, it holds one part at a time.
+    async fn each_snapshot_part<T, F>(
+        &self,
+        shape: Shape,
+        parts: impl Iterator<Item = F> + Send,
+    ) -> Result<Vec<T>, HistoryError>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, HistoryError>> + Send + 'static,
+    {
+        if let Some(crew) = &self.crew {
+            let bytes_each = BYTES_PER_ENTRY * shape.versions_at(shape.part_depth);
+            return side_by_side(Some(crew), bytes_each, parts).await;
+        }
+        let mut results = Vec::new();
+        for part in parts {
+            results.push(part.await?);
+        }
+        Ok(results)
+    }
+
+    /// Reads the whole snapshot. It must give the signed root.
     pub async fn check_snapshot(&self, life: Life, header: &Header) -> Result<(), HistoryError> {
         let layer = Layer::Snapshot(life, header.batch);
         let manifest = self.manifest(layer).await?;
-        let assets = self.assets(header).await?;
-        let mut parts = Vec::new();
-        for prefix in Prefix::ROOT.at(manifest.shape.part_depth) {
-            let versions = Mutex::new(Vec::new());
-            let sink = |found: &[Version]| versions.lock().extend(found);
-            self.read_layer(layer, &manifest, &[prefix], &sink).await?;
-            let versions = in_order(versions.into_inner()).into_iter();
-            let records: Vec<_> = versions.map(|version| version.record).collect();
-            parts.push(Subtree::of(&leaves(&records, &assets, prefix)?, prefix.depth()));
-        }
+        let parts = self.hash_snapshot_under(Prefix::ROOT, life, header, &manifest).await?;
         let has_front = manifest.top.is_some_and(|top| top.front.header() == header);
-        require(has_front && join(&parts).root() == header.post_root, || {
-            format!("the snapshot of batch {}", header.batch)
-        })
+        require(has_front && join(&parts).root() == header.post_root, || what(layer))
+    }
+
+    /// The subtree of each part under `share`.
+    async fn hash_snapshot_under(
+        &self,
+        share: Prefix,
+        life: Life,
+        header: &Header,
+        manifest: &Manifest,
+    ) -> Result<Vec<Subtree>, HistoryError> {
+        let layer = Layer::Snapshot(life, header.batch);
+        let common = Arc::new((self.clone(), manifest.without_top(), self.assets(header).await?));
+        let parts = share.at(manifest.shape.part_depth).map(move |prefix| {
+            let common = common.clone();
+            async move {
+                let (store, manifest, assets) = &*common;
+                let versions = Mutex::new(Vec::new());
+                let sink = |found: &[Version]| versions.lock().extend(found);
+                store.read_layer(layer, manifest, &[prefix], &sink).await?;
+                let versions = in_order(versions.into_inner()).into_iter();
+                let records: Vec<_> = versions.map(|version| version.record).collect();
+                Ok(subtree(&leaves(&records, assets, prefix)?, prefix.depth()))
+            }
+        });
+        self.each_snapshot_part(manifest.shape, parts).await
     }
 
     /// Reads the whole lasting snapshot, against the header that it claims.

@@ -9,6 +9,7 @@ use rootbook_objects::{Creation, Objects};
 use rootbook_protocol::{AssetList, Encoded, Header, LedgerId, Slicing};
 use tokio::sync::Semaphore;
 
+use crate::crew::Crew;
 use crate::error::{HistoryError, require, unless_missing};
 use crate::names::{COPIES, Name};
 use crate::pacing::{Pace, Paced};
@@ -22,6 +23,7 @@ const TURNS_FOR_A_WHOLE: u32 = 2;
 
 /// Calls hash and sort on the task that makes them: up to a second at a time when packing, and a
 /// tenth of that for a proof. Keep them off the threads that a root waits for.
+#[derive(Clone)]
 pub struct HistoryStore {
     pub(crate) objects: Arc<dyn Objects>,
     /// For a read that must join no queue.
@@ -29,7 +31,9 @@ pub struct HistoryStore {
     pub(crate) ledger: LedgerId,
     pub(crate) slicing: Slicing,
     pub(crate) part_versions: u64,
-    turns: Semaphore,
+    /// Takes the parts of its layers off the caller's task.
+    pub(crate) crew: Option<Crew>,
+    turns: Arc<Semaphore>,
 }
 
 /// Which copy has the bytes, and whether this call wrote it.
@@ -106,13 +110,14 @@ impl HistoryStore {
         ledger: LedgerId,
         slicing: Slicing,
     ) -> Self {
-        let turns = Semaphore::new(TURNS as usize);
+        let turns = Arc::new(Semaphore::new(TURNS as usize));
         Self {
             unpaced: objects.clone(),
             objects,
             ledger,
             slicing,
             part_versions: PART_VERSIONS,
+            crew: None,
             turns,
         }
     }

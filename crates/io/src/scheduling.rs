@@ -6,6 +6,8 @@ use std::time::Duration;
 use crate::linux;
 
 const BACKGROUND_NICENESS: i32 = 10;
+/// Three times the share of a core that other background work gets, and a third of a root's.
+const OVERDUE_NICENESS: i32 = 5;
 /// Well under the usual 3 ms, and still several requests long.
 const SHORT_TURN: Duration = Duration::from_micros(200);
 const USUAL_TURN: Duration = Duration::ZERO;
@@ -32,9 +34,18 @@ pub(crate) fn settle_to_compute(place: usize, threads: usize) {
 }
 
 pub(crate) fn give_way() {
+    lower_priority_by(BACKGROUND_NICENESS);
+}
+
+/// For background work that is behind.
+pub(crate) fn give_way_to_roots_alone() {
+    lower_priority_by(OVERDUE_NICENESS);
+}
+
+fn lower_priority_by(niceness: i32) {
     take_usual_turns();
     // Elsewhere a thread has no priority of its own, and this would slow the whole node.
     if cfg!(target_os = "linux") {
-        let _best_effort = rustix::process::nice(BACKGROUND_NICENESS);
+        let _best_effort = rustix::process::nice(niceness);
     }
 }

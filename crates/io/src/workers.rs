@@ -30,6 +30,10 @@ pub enum Lane {
     UrgentUpkeep,
     /// Work on the history in the store, at low priority. No flood of it holds up a snapshot.
     History,
+    /// A keeper's blocks and snapshots, at low priority.
+    Packing,
+    /// The same when they are behind: ahead of other background work, and still after a root.
+    OverduePacking,
 }
 
 pub trait Workers: Send + Sync {
@@ -114,6 +118,9 @@ pub struct Threads {
     upkeep: Pool,
     urgent_upkeep: Pool,
     history: Pool,
+    /// These two are started when first needed too.
+    packing: OnceLock<Option<Pool>>,
+    overdue_packing: OnceLock<Option<Pool>>,
 }
 
 const DISK_THREADS: usize = 8;
@@ -137,21 +144,29 @@ impl Threads {
                 scheduling::take_usual_turns()
             })?,
             history: Pool::new("history", (count / 2).max(2), |_| scheduling::give_way())?,
+            packing: OnceLock::new(),
+            overdue_packing: OnceLock::new(),
         })
     }
 
-    fn pool(&self, lane: Lane) -> &Pool {
+    fn pool<'a>(&'a self, lane: Lane) -> &'a Pool {
+        let lazy = |pool: &'a OnceLock<Option<Pool>>, name, threads, settle: fn()| {
+            let started = pool.get_or_init(|| Pool::new(name, threads, move |_| settle()).ok());
+            started.as_ref().unwrap_or(&self.background)
+        };
+        let packers = self.history.threads();
         match lane {
             Lane::Compute => &self.compute,
             Lane::Disk => &self.disk,
-            Lane::Reads => {
-                let start = || Pool::new("reads", READ_THREADS, |_| scheduling::take_short_turns());
-                self.reads.get_or_init(|| start().ok()).as_ref().unwrap_or(&self.background)
-            }
+            Lane::Reads => lazy(&self.reads, "reads", READ_THREADS, scheduling::take_short_turns),
             Lane::Background => &self.background,
             Lane::Upkeep => &self.upkeep,
             Lane::UrgentUpkeep => &self.urgent_upkeep,
             Lane::History => &self.history,
+            Lane::Packing => lazy(&self.packing, "packing", packers, scheduling::give_way),
+            Lane::OverduePacking => {
+                lazy(&self.overdue_packing, "overdue", packers, scheduling::give_way_to_roots_alone)
+            }
         }
     }
 }

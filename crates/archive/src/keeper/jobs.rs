@@ -1,11 +1,13 @@
 //! Finding the next block, snapshot or floor that is due, and making it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join;
 use rootbook_protocol::BatchNumber;
 
-use super::{Chore, Keeper};
+use super::{Chore, JOBS_AT_ONCE, Keeper};
+use crate::crew::Crew;
 use crate::error::HistoryError;
 use crate::history::Kept;
 use crate::names::{Layer, Life, Name};
@@ -16,8 +18,12 @@ use crate::store::HistoryStore;
 use crate::verifying::Seen;
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
-/// Twice full load. A keeper that is slower than this gets help.
+/// A keeper that is slower than this gets help, as does one that takes longer for a block than its
+/// batches usually take to come.
 const VERSIONS_PER_S: u64 = 200_000;
+const BATCHES_PER_S: u64 = 2;
+/// None is expected to be quicker.
+const MOST_VERSIONS_PER_S: u64 = 1_000_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Job {
@@ -149,17 +155,37 @@ impl Keeper {
         let front = kept.store.claimed_fronts(span, last, last).await?.remove(0);
         let entries = front.published.top_tree().entries();
         let versions = deltas.map_or(entries, |deltas| deltas * front.changes());
+        let in_time = deltas.map_or(u64::MAX, |deltas| deltas / BATCHES_PER_S);
+        let seconds = in_time.clamp(versions / MOST_VERSIONS_PER_S, versions / VERSIONS_PER_S);
         // One vast batch says little of its span.
-        Ok(LEAST_PATIENCE + Duration::from_secs((versions / VERSIONS_PER_S).min(12 * 3600)))
+        Ok(LEAST_PATIENCE + Duration::from_secs(seconds.min(12 * 3600)))
+    }
+
+    /// A job is behind once half of the batches for the next of its kind have come.
+    fn crew(&self, job: Job) -> Crew {
+        let late = match job.work {
+            Work::Pack(_, span) | Work::Merge(Some((_, span))) => {
+                span.last + span.level.batches() / 2
+            }
+            Work::Snapshot(_, batch) => batch + SNAPSHOT_BATCHES / 2,
+            Work::Merge(None) | Work::RaiseFloor(_) => BatchNumber::MAX,
+        };
+        let owner = self.owner.clone();
+        Crew {
+            workers: self.host.workers.clone(),
+            memory_bytes: self.owner.memory_bytes() / JOBS_AT_ONCE,
+            held_bytes: self.held_bytes.clone(),
+            is_behind: Arc::new(move || owner.stored() >= Some(late)),
+        }
     }
 
     pub(super) async fn carry_out(&self, kept: &Kept, job: Job) -> Result<(), HistoryError> {
         // A job may take a million calls, and one that fails must not end it.
         let objects = self.history.patient().objects().clone();
-        let store =
-            HistoryStore::at_pace(objects, kept.store.ledger, kept.store.slicing, Pace::Gentle)
-                .into();
-        let kept = &Kept { store, ..kept.clone() };
+        let mut store =
+            HistoryStore::at_pace(objects, kept.store.ledger, kept.store.slicing, Pace::Gentle);
+        store.crew = Some(self.crew(job));
+        let kept = &Kept { store: store.into(), ..kept.clone() };
         match job.work {
             Work::Pack(run, span) => {
                 if span.level == Level::Medium {

@@ -18,6 +18,8 @@ use super::{promises, snapshot, uploader};
 use crate::node::Node;
 
 const STORING_PATIENCE: Duration = Duration::from_secs(2);
+/// The keeper gets one. At 32 GiB, a million changes a second need about half of that.
+const PARTS_OF_MEMORY: u64 = 10;
 const LOOK: Duration = Duration::from_millis(500);
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -109,6 +111,10 @@ impl Owner for Tender {
     fn entries(&self) -> u64 {
         let head = self.node.history.archive.head();
         head.map_or(0, |head| head.table.iter().map(|slice| slice.subtree.count).sum())
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        (self.node.settings.replica.store.memory_mib << 20) / PARTS_OF_MEMORY
     }
 
     fn rank(&self) -> u32 {
