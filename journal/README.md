@@ -81,7 +81,6 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The one rule that deletes](retention-policy.md)
 - [Reading the past](reading-the-past.md)
 - [Pacing reads of the store](pacing.md)
-- [Pacing what nodes read for others](pacing-served-reads.md)
 - [Statements of an account](statements.md)
 - [Evidence that outlasts keys](lasting-evidence.md)
 - [The support desk](support-desk.md)

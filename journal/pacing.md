@@ -10,7 +10,8 @@ against 20 to 50. A statement sent 512 at once, and [failed](bugs/statement-on-a
 | Reader | Starts with | An answer is prompt within |
 |---|--:|---|
 | Commands, proofs and statements | 32 | The usual time, as much again up to 100 ms, and 40 ms |
-| The keeper's blocks and snapshots | 2 | 1.25 times the usual time, and 5 ms |
+| A node, for each member that reads through it | 32, and again after a lull | The same |
+| The keeper's blocks and snapshots, its writes, and every removal | 2 | 1.25 times the usual time, and 5 ms |
 
 A read that fails while others are answered gets up to four tries. If none is answered, the waiting ones fail too. The scrub was already held to 64 requests a second.
 
@@ -53,10 +54,33 @@ A window bounds a queue, but a service with a quota has none: it answers `SlowDo
 retries made 740 refusals a second, and a root took 36 s.
 
 So each handle to a bucket has a budget, in `crates/objects/src/bucket/budget.rs`. After a refusal its reads, listings and removals stand still for 60 ms, and go on at half their rate, which doubles every 4 s.
-Writes and the anchor's own reads never wait. The same load then made at most 13 refusals a second, and [the worst root took 90 ms](one-look-for-a-round.md#measured).
+The anchor's own requests never wait, and other writes pass the waiting reads. With all writes let through, the same load then made at most 13 refusals a second, and [the worst root took 90 ms](one-look-for-a-round.md#measured).
 
 A bare 503 does not count, nor MinIO's `SlowDownRead`, since an outage or one damaged object would then slow every reader. A fixed rate was not built: no number suits both 200 and 5,500.
 
+## What nodes read for others
+
+Sixteen statements at once [stopped roots](bugs/statements-on-a-slow-store-stop-roots.md) on a store that serves 100 requests a second in their order. A count of its requests showed three causes.
+Nodes served reads and listings with no window. A node that knew no edition yet searched for one for each caller, at 140 reads a second. And a read whose caller left freed its place, though it stayed in the store's queue.
+
+Each member now has one window at each node, whatever the number of its processes. A read that was sent keeps its place, the window shrinks at once when answers are twice too slow, and callers share one search.
+
+| Tried | Result |
+|---|---|
+| One window a node, for reads only | The slowest root took 9.5 and 11.3 s. Listings and searches made the rest. By reading, it also lets one member keep the others waiting. |
+| Shrinking at once for every reader | A past proof from a store that turns slow took 14 to 31 round trips, not 4 or 5. So only serving nodes do. |
+
+These are three ledger nodes and MinIO behind a proxy, with a batch every 500 ms for 25 s and statements made in a loop. `76499c28` is a release build and the new one is not. The machine's load was about 100.
+
+| The bucket | Statements at once | Build | Roots, of 50 | Median and slowest, in s | Statements made |
+|---|--:|---|--:|---|--:|
+| Serves 100 a second in order | 16 | `76499c28` | 3 | 1.5, 26.2 | 0 |
+| | | New | 22; 19; 14 | 1.2, 2.4; 1.3, 4.2; 1.7, 5.5 | 0; 2; 0 |
+| | 1 | New | 50 | 0.2, 0.7 | 14 |
+| Refuses all over 200 a second | 16 | `76499c28` | 2, and then none for 120 s | | |
+| | | New | 50; 50 | 0.06, 0.1; 0.05, 0.1 | 33; 28 |
+
 ## What is left
 
-A reader that starts while the store is crowded takes that queue for distance, and keeps it up. So several commands at once can still delay an anchor that shares a slow store. Writes are not paced.
+A store that queues and never refuses still slows roots, as the second row shows. On MinIO a root is three requests in a row, and each waits behind every window's share. A reader that starts while the store is crowded also takes that queue for distance.
+Nothing can put one request ahead of others in such a queue, so an anchor that must be quick needs a server of its own. Commands that read the store directly have a window each.

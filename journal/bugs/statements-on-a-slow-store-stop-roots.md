@@ -1,6 +1,6 @@
 # Many statements on a slow store stop roots
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a model that tested the clients. The known issues had called it a limit.
 
@@ -10,4 +10,6 @@
 
 **Tried** One window in each serving node for all its callers, first for reads of up to 100 KiB and then for all. The slowest root took 31 s, and then 26 and 22 s, so neither was kept. A likely reason, not checked, is that the window had grown while the store was quick, and shrinks by only one for each answer.
 
-**Test** `testing/known/submitters/statements-on-a-slow-store-stop-roots.py`, expected to fail.
+**Fix** [A window for each member at each node](../pacing.md#what-nodes-read-for-others), for reads and listings, in which a read that was sent keeps its place.
+
+**Test** `nodes_keep_the_queue_short_for_any_crowd_of_impatient_callers` in `crates/archive/tests/history/pacing.rs`, and `a_crowd_at_a_node_that_has_just_started_makes_one_search_and_few_requests_at_once` in `crates/history/tests/past/served.rs`.
