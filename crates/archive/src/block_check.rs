@@ -13,6 +13,7 @@ use crate::front::{Front, check_chain};
 use crate::layers::Manifest;
 use crate::names::Layer;
 use crate::prefix::Prefix;
+use crate::sharing::Work;
 use crate::spans::{Level, Span};
 use crate::store::HistoryStore;
 use crate::stretch::Stretch;
@@ -40,6 +41,9 @@ impl HistoryStore {
         last: &Header,
         manifest: &Manifest,
     ) -> Result<(), HistoryError> {
+        if self.deal(Work::CheckBlock(span), last, manifest.shape.part_depth).await.is_some() {
+            return Ok(());
+        }
         self.check_block_under(Prefix::ROOT, span, last, manifest.without_top()).await
     }
 

@@ -4,6 +4,7 @@
 //! may be killed anywhere, and any number may run. Ranks only save them from doing the same work.
 
 mod bookmark;
+mod helping;
 mod jobs;
 mod remaking;
 mod reserving;
@@ -13,6 +14,7 @@ mod ticking;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -23,10 +25,12 @@ use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+pub use self::helping::Helper;
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
 use crate::names::{Layer, Name};
 use crate::owner::Owner;
+use crate::sharing::{Dealer, Haste};
 
 /// A look that finds nothing due asks the store nothing.
 const LOOK: Duration = Duration::from_millis(250);
@@ -75,6 +79,7 @@ pub struct Keeper {
     done: Mutex<[Option<(Kept, BatchNumber)>; Chore::LABELS.len()]>,
     /// Since when each chore has had work without a break.
     behind_since: Mutex<[Option<Instant>; Chore::LABELS.len()]>,
+    dealt: Arc<AtomicUsize>,
     behind_seconds: Labelled<Gauge>,
     held_bytes: Gauge,
     faults: Gauge,
@@ -118,6 +123,7 @@ impl Keeper {
             settings,
             done: Mutex::default(),
             behind_since: Mutex::default(),
+            dealt: Arc::default(),
             behind_seconds: metrics.gauges(
                 "keeper_behind_seconds",
                 "How long a chore in the store has had work outstanding",
@@ -220,6 +226,11 @@ impl Keeper {
             queue.next_look = Instant::now() + 2 * now.elapsed();
         }
         Ok(true)
+    }
+
+    fn dealer(&self, haste: impl Fn() -> Haste + Send + Sync + 'static) -> Arc<Dealer> {
+        let haste = Arc::new(haste);
+        Arc::new(Dealer { owner: self.owner.clone(), haste, dealt: self.dealt.clone() })
     }
 
     fn behind(&self, chore: Chore) -> Duration {

@@ -18,7 +18,7 @@
 //! | The past | `changes`, `snapshots`, `packing`, `merging`, `block_check`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
 //! | Statements | `listed_changes`, `period_file`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep`, `reserve` |
-//! | Tending a store | `owner`, `verifying`, `keeper`, `crew` |
+//! | Tending a store | `owner`, `verifying`, `keeper`, `crew`, `sharing` |
 
 mod batch_file;
 mod batches;
@@ -59,6 +59,7 @@ mod remembered;
 mod reserve;
 mod retention;
 mod search;
+mod sharing;
 mod snapshots;
 mod spans;
 mod store;
@@ -79,7 +80,7 @@ pub use error::{HistoryError, is_sound};
 pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
 pub use history::{History, Kept, Promised};
-pub use keeper::{Keeper, KeeperSettings};
+pub use keeper::{Helper, Keeper, KeeperSettings};
 pub use listed_changes::Lines;
 pub use names::{COPIES, Document, Layer, Life, Name, Traced};
 pub use owner::Owner;
@@ -92,6 +93,7 @@ pub use reach::UPLOADS_AT_ONCE;
 pub use reserve::Spending;
 pub use retention::{Command, Policy, Refusal, Term};
 pub use search::last_where;
+pub use sharing::{Made, Share};
 pub use snapshots::{Snapshot, WrittenPart};
 pub use spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 pub use store::HistoryStore;

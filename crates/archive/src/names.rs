@@ -6,6 +6,7 @@
 use std::fmt;
 
 use rootbook_protocol::{BatchNumber, Digest};
+use serde::{Deserialize, Serialize};
 
 use crate::spans::{Level, Span};
 
@@ -71,7 +72,8 @@ pub enum Layer {
 }
 
 /// The two have different names, so that a sweep by an old policy cannot take a later hold's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Life {
     /// Shortens a restore and a recent proof, and goes once its large block is made.
     Interim,

@@ -6,6 +6,7 @@ use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
 use crate::names::{Layer, Life, Name};
+use crate::sharing::{Made, Share};
 use crate::spans::{Level, Run};
 
 #[async_trait]
@@ -38,6 +39,16 @@ pub trait Owner: Send + Sync {
     /// For all that its keeper makes at once.
     fn memory_bytes(&self) -> u64 {
         768 << 20
+    }
+
+    /// Those that are worth asking now.
+    fn keeper_nodes(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Ends soon after the node falls silent, however long its share takes.
+    async fn ask_keeper_node(&self, name: &str, _share: &Share) -> Result<Made, String> {
+        Err(format!("{name} is not a keeper node"))
     }
 
     /// The keeper of rank 0 works at once. Each higher rank waits longer for the others.

@@ -13,6 +13,7 @@ use crate::merging::{Source, merge};
 use crate::names::{Layer, Name};
 use crate::part::Shape;
 use crate::prefix::Prefix;
+use crate::sharing::Work;
 use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
 
@@ -101,12 +102,38 @@ impl HistoryStore {
         self.each_front(span, last, |front| changes += front.changes()).await?;
 
         let shape = Shape::of(changes, self.part_versions);
-        let packing = Packing { store: self.clone(), span, shape, parts, fronts };
-        let copies = self.pack_under(Prefix::ROOT, last, packing).await?;
+        let dealt = match parts {
+            Parts::Missing => self.deal(Work::Pack(span, shape), last, shape.part_depth).await,
+            // This rests on nobody else, since it follows a failure or reads another store.
+            Parts::All | Parts::AllFrom(..) => None,
+        };
+        let copies = match dealt.filter(|made| made.has_parts_of(shape)) {
+            Some(made) => made.copies,
+            None => {
+                let packing = Packing { store: self.clone(), span, shape, parts, fronts };
+                self.pack_under(Prefix::ROOT, last, packing).await?
+            }
+        };
         let manifest = Manifest { shape, copies, top: None };
         self.check_preambles(Layer::of(span), &manifest).await?;
         // A crash before this leaves parts that no reader looks at, and that the next try finds.
         self.put_manifest(Layer::of(span), &manifest).await
+    }
+
+    pub(crate) async fn pack_share(
+        &self,
+        share: Prefix,
+        span: Span,
+        shape: Shape,
+        last: &Header,
+    ) -> Result<Vec<u8>, HistoryError> {
+        let mut fronts = Vec::new();
+        if span.level == Level::Small {
+            fronts = self.packed_fronts(span, span.first, span.last).await?;
+            check_chain(&fronts, last.hash())?;
+        }
+        let packing = Packing { store: self.clone(), span, shape, parts: Parts::Missing, fronts };
+        self.pack_under(share, last, packing).await
     }
 
     /// Writes and checks the parts under `share`, which has whole parts and slices. Gives their copies.

@@ -12,6 +12,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rootbook_protocol::{DecodeError, LedgerId, Reader};
+use serde::{Deserialize, Serialize};
 
 use crate::checksum::ensure;
 use crate::names::{Layer, Name};
@@ -26,7 +27,7 @@ pub const PART_VERSIONS: u64 = 1 << 20;
 const CHUNK_VERSIONS: u64 = 512;
 
 /// How a layer is cut up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub part_depth: usize,
     pub chunk_depth: usize,
@@ -39,6 +40,13 @@ impl Shape {
             part_depth: depth(part_versions),
             chunk_depth: depth(CHUNK_VERSIONS.min(part_versions.isqrt())),
         }
+    }
+
+    /// For one that came from another process. No layer has over a million times a part's versions.
+    pub fn is_well_formed(self) -> bool {
+        let part_bits = PART_VERSIONS.ilog2() as usize;
+        self.part_depth <= part_bits
+            && (self.part_depth..=self.part_depth + part_bits).contains(&self.chunk_depth)
     }
 
     /// At most, in a prefix of this depth, if paths are spread evenly.

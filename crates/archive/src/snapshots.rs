@@ -19,6 +19,7 @@ use crate::layers::{Manifest, Top};
 use crate::names::{Layer, Life, Name};
 use crate::part::Shape;
 use crate::prefix::Prefix;
+use crate::sharing::{Made, Work};
 use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
 use crate::versions::{Version, in_order};
@@ -42,12 +43,6 @@ pub struct WrittenPart {
     copy: u8,
     cells: Vec<Subtree>,
     totals_by_slice: BTreeMap<usize, Totals>,
-}
-
-/// Of all the parts under some prefix, in order.
-struct Made {
-    copies: Vec<u8>,
-    cells: Vec<Subtree>,
 }
 
 /// Checks that `records` could be the entries under `prefix`.
@@ -192,7 +187,29 @@ impl HistoryStore {
         life: Life,
         header: &Header,
     ) -> Result<(), HistoryError> {
-        self.derive_snapshot_from(self, run, life, header).await
+        let snapshot = self.begin_from(self, run, life, header).await?;
+        let dealt = self.deal(Work::Snapshot(run, life), header, snapshot.shape.part_depth).await;
+        let is_whole = |made: &Made| {
+            made.has_parts_of(snapshot.shape)
+                && made.has_root_of(header, snapshot.cell_depth.min(MAX_DEPTH))
+        };
+        let made = match dealt.filter(is_whole) {
+            Some(made) => made,
+            None => snapshot.derive_under(Prefix::ROOT, self, run).await?,
+        };
+        snapshot.conclude(made).await
+    }
+
+    pub(crate) async fn derive_share(
+        &self,
+        share: Prefix,
+        run: Run,
+        life: Life,
+        header: &Header,
+    ) -> Result<Made, HistoryError> {
+        let snapshot = self.begin_from(self, run, life, header).await?;
+        require(share.depth() <= snapshot.shape.part_depth, || what(snapshot.layer))?;
+        snapshot.derive_under(share, self, run).await
     }
 
     /// The same from a `run` of another store, which need not be trusted.
@@ -244,13 +261,18 @@ impl HistoryStore {
     pub async fn check_snapshot(&self, life: Life, header: &Header) -> Result<(), HistoryError> {
         let layer = Layer::Snapshot(life, header.batch);
         let manifest = self.manifest(layer).await?;
-        let parts = self.hash_snapshot_under(Prefix::ROOT, life, header, &manifest).await?;
+        let depth = manifest.shape.part_depth;
+        let dealt = self.deal(Work::CheckSnapshot(life), header, depth).await;
+        let parts = match dealt.filter(|made| made.has_root_of(header, depth)) {
+            Some(made) => made.cells,
+            None => self.hash_snapshot_under(Prefix::ROOT, life, header, &manifest).await?,
+        };
         let has_front = manifest.top.is_some_and(|top| top.front.header() == header);
         require(has_front && join(&parts).root() == header.post_root, || what(layer))
     }
 
     /// The subtree of each part under `share`.
-    async fn hash_snapshot_under(
+    pub(crate) async fn hash_snapshot_under(
         &self,
         share: Prefix,
         life: Life,

@@ -22,7 +22,8 @@ pub struct Run {
     pub(crate) origin: BatchNumber,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Level {
     Small,
     Medium,
@@ -31,7 +32,7 @@ pub enum Level {
 
 /// The batches of one block. It ends at a multiple of its level's length, so that it starts just
 /// after a snapshot. The ends of its run cut it short, but the floor may lie inside it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct Span {
     pub level: Level,
@@ -108,6 +109,12 @@ impl Span {
 
     pub fn count(self) -> u64 {
         self.last - self.first + 1
+    }
+
+    /// For one that came from another process.
+    pub(crate) fn is_well_formed(self) -> bool {
+        let run = Run::new(self.first.saturating_sub(1), Some(self.last));
+        run.span_of(self.level, self.first) == Some(self)
     }
 
     /// Whether its run ends inside it.

@@ -14,6 +14,7 @@ use crate::error::{HistoryError, require, unless_missing};
 use crate::names::{COPIES, Name};
 use crate::pacing::{Pace, Paced};
 use crate::part::PART_VERSIONS;
+use crate::sharing::Dealer;
 
 /// They bound memory. A read takes one turn, and one more for each [`BYTES_PER_TURN`].
 const TURNS: u32 = 512;
@@ -33,6 +34,8 @@ pub struct HistoryStore {
     pub(crate) part_versions: u64,
     /// Takes the parts of its layers off the caller's task.
     pub(crate) crew: Option<Crew>,
+    /// Gives them to keeper nodes instead, where there are any.
+    pub(crate) dealer: Option<Arc<Dealer>>,
     turns: Arc<Semaphore>,
 }
 
@@ -118,6 +121,7 @@ impl HistoryStore {
             slicing,
             part_versions: PART_VERSIONS,
             crew: None,
+            dealer: None,
             turns,
         }
     }

@@ -14,6 +14,7 @@ use crate::front::{Front, check_chain};
 use crate::history::{History, Kept};
 use crate::names::{Document, Layer, Life, Name, Traced};
 use crate::owner::Owner;
+use crate::sharing::Work;
 use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 use crate::store::HistoryStore;
 
@@ -466,7 +467,10 @@ impl Pass<'_> {
         match item {
             Item::Assets(header) => store.assets(header).await.map(drop),
             Item::Batch(_, front) => {
-                store.batch(front.header(), store.slicing.all()).await.map(drop)
+                if store.deal(Work::CheckBatch, front.header(), 0).await.is_none() {
+                    store.batch(front.header(), store.slicing.all()).await?;
+                }
+                Ok(())
             }
             Item::Fronts(span) => {
                 self.check_fronts(&store.packed_fronts(span, span.first, span.last).await?).await

@@ -13,6 +13,7 @@ use crate::history::Kept;
 use crate::names::{Layer, Life, Name};
 use crate::pacing::Pace;
 use crate::retention::{Command, Policy};
+use crate::sharing::Haste;
 use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
 use crate::store::HistoryStore;
 use crate::verifying::Seen;
@@ -184,7 +185,11 @@ impl Keeper {
         let objects = self.history.patient().objects().clone();
         let mut store =
             HistoryStore::at_pace(objects, kept.store.ledger, kept.store.slicing, Pace::Gentle);
-        store.crew = Some(self.crew(job));
+        let crew = self.crew(job);
+        let is_behind = crew.is_behind.clone();
+        store.dealer =
+            Some(self.dealer(move || if is_behind() { Haste::Behind } else { Haste::InTime }));
+        store.crew = Some(crew);
         let kept = &Kept { store: store.into(), ..kept.clone() };
         match job.work {
             Work::Pack(run, span) => {

@@ -16,8 +16,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::bookmark::Bookmark;
 use super::{Keeper, MINUTE, SECOND};
 use crate::error::HistoryError;
-use crate::history::History;
-use crate::owner::Owner;
+use crate::history::{History, Kept};
+use crate::sharing::Haste;
+use crate::store::HistoryStore;
 use crate::verifying::{Chapter, Pass, Verified};
 
 /// A bucket bills for requests, so each one counts for this much more.
@@ -26,15 +27,25 @@ const REQUEST_BYTES: usize = 128 << 10;
 /// Reads at a bounded rate, which is a quarter as high for each rank.
 struct Paced {
     objects: Arc<dyn Objects>,
-    owner: Arc<dyn Owner>,
+    rank: Box<dyn Fn() -> u32 + Send + Sync>,
     bytes_per_s: u64,
     next: Mutex<Instant>,
+}
+
+pub(super) fn at_scrubs_pace(
+    history: &History,
+    bytes_per_s: u64,
+    rank: impl Fn() -> u32 + Send + Sync + 'static,
+) -> Arc<dyn Objects> {
+    let objects = history.patient().objects().clone();
+    let next = Mutex::new(Instant::now());
+    Arc::new(Paced { objects, rank: Box::new(rank), bytes_per_s, next })
 }
 
 impl Paced {
     /// Gives the time when all that was charged before is paid for.
     fn charge(&self, bytes: usize) -> Instant {
-        let bytes_per_s = (self.bytes_per_s >> (2 * self.owner.rank().min(2))).max(1);
+        let bytes_per_s = (self.bytes_per_s >> (2 * (self.rank)().min(2))).max(1);
         let mut next = self.next.lock();
         let turn = Instant::now().max(*next);
         *next = turn + Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
@@ -148,9 +159,12 @@ impl Scrub<'_> {
         // Before the pass reads its policy, so that this is never ahead of that.
         let seen = keeper.seen_in(&mender);
         let through = keeper.owner.stored_or_last(&mender).await?;
+        let kept = self.paced.current().await?;
+        let mut store = HistoryStore::clone(&kept.store);
+        store.dealer = Some(keeper.dealer(|| Haste::Scrubbing));
         let pass = Pass {
             history: &self.paced,
-            kept: &self.paced.current().await?,
+            kept: &Kept { store: store.into(), ..kept },
             owner: &*keeper.owner,
             mender: Some(&mender),
             seen,
@@ -179,9 +193,8 @@ impl Keeper {
         if bytes_per_s == 0 {
             return std::future::pending().await;
         }
-        let objects = self.history.patient().objects().clone();
-        let next = Mutex::new(Instant::now());
-        let paced = Arc::new(Paced { objects, owner: self.owner.clone(), bytes_per_s, next });
+        let owner = self.owner.clone();
+        let paced = at_scrubs_pace(&self.history, bytes_per_s, move || owner.rank());
         let paced = History::new(paced, self.history.ledger());
         let bookmark = &Bookmark::read(&self.host).await;
         let mut scrub = Scrub { keeper: self, paced, faulty: Vec::new(), bookmark };
