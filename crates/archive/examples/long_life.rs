@@ -15,8 +15,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use rootbook_archive::{
-    Command, History, HistoryStore, Kept, Level, Life, Name, Prefix, Run, SNAPSHOT_BATCHES, Span,
-    Sweeper,
+    Command, History, HistoryStore, Kept, Spacing, Level, Life, Name, Prefix, Run, Span, Sweeper,
 };
 use rootbook_io::Inline;
 use rootbook_objects::{Folder, MemoryStore, Objects};
@@ -193,7 +192,7 @@ impl Ledger {
                     store.pack(ended, &header).await?;
                 }
             }
-            if header.batch % SNAPSHOT_BATCHES == 0 {
+            if header.batch % Spacing::USUAL.snapshot == 0 {
                 let life = if header.batch == span.last { Life::Lasting } else { Life::Interim };
                 self.write_snapshot(&store, life, published).await?;
             }

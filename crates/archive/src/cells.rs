@@ -19,12 +19,13 @@ use rootbook_protocol::{DecodeError, Hash, Header, Reader, Root, Subtree};
 use crate::checksum::ensure;
 use crate::error::{HistoryError, require};
 use crate::front::Front;
+use crate::spacing::Spacing;
 use crate::names::Name;
 use crate::spans::{Level, Span};
 use crate::store::HistoryStore;
 
 const PREAMBLE: [u8; 4] = *b"RBc\x01";
-pub const HEAD_BYTES: u64 = 5 + 8 * Level::Small.batches();
+pub const HEAD_BYTES: u64 = 5 + 8 * Spacing::USUAL.small;
 const CELL_BYTES: usize = 33;
 /// A proof hashes a cell's entries, and reads its share of a large block.
 const CELL_ENTRIES: u64 = 100_000;

@@ -27,6 +27,7 @@ use self::notes::{Note, Notes};
 pub use self::regaining::BackupEditions;
 use crate::error::{HistoryError, is_sound};
 use crate::history::{History, Kept};
+use crate::spacing::Spacing;
 use crate::names::{Layer, Life, Name};
 use crate::reach::UPLOADS_AT_ONCE;
 use crate::spans::{Level, Run};
@@ -34,7 +35,7 @@ use crate::store::HistoryStore;
 
 const OBJECTS_AT_ONCE: usize = 16;
 /// How far back a first pass looks for late cosignatures: 48 days at two batches a second.
-const LATE_BATCHES: u64 = 64 * Level::Large.batches();
+const LATE_BATCHES: u64 = 64 * Spacing::USUAL.large;
 
 /// The first pass compares all since the copy's last large block. Later ones look only at the newest
 /// batches, so [look back](Self::look_back) every hour or so.

@@ -13,14 +13,15 @@ use rootbook_protocol::{Amount, BatchNumber, OpenRecord, Path, Record, Tag};
 use crate::error::HistoryError;
 use crate::history::Kept;
 use crate::layers::Manifest;
+use crate::spacing::Spacing;
 use crate::names::{Layer, Life, Name};
 use crate::prefix::Prefix;
-use crate::spans::{Level, Run, SNAPSHOT_BATCHES};
+use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
 use crate::versions::{Version, is_one_entry};
 
 /// Enough to reach a lasting one at the first try.
-const SNAPSHOTS_AT_ONCE: usize = (Level::Large.batches() / SNAPSHOT_BATCHES) as usize;
+const SNAPSHOTS_AT_ONCE: usize = (Spacing::USUAL.large / Spacing::USUAL.snapshot) as usize;
 const PAGE_NAMES: usize = 1000;
 
 impl Kept {
@@ -221,11 +222,11 @@ fn lay_over(chunks: Vec<Vec<OpenRecord>>, changes: Vec<(Path, OpenRecord)>) -> V
 /// Those that the run should have at or before `batch`, the newest first.
 fn snapshots_before(run: Run, batch: BatchNumber) -> Vec<Layer> {
     let mut snapshots = Vec::new();
-    let mut next = batch.round_down(SNAPSHOT_BATCHES);
+    let mut next = batch.round_down(Spacing::current().snapshot);
     while next > run.base {
         let life = if next % Level::Large.batches() == 0 { Life::Lasting } else { Life::Interim };
         snapshots.push(Layer::Snapshot(life, next));
-        next = next - SNAPSHOT_BATCHES;
+        next = next - Spacing::current().snapshot;
     }
     snapshots.push(Layer::Snapshot(Life::Lasting, run.base));
     if run.contains(batch) { snapshots } else { Vec::new() }

@@ -15,19 +15,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rootbook_objects::{Creation, Objects, Patient, Search, StoreErrorKind};
+use rootbook_objects::{Creation, Objects, Patient, Search, StoreError, StoreErrorKind};
 use rootbook_protocol::{Digest, LedgerId, Slicing};
 use serde::{Deserialize, Serialize};
 
 use self::discerning::Discerning;
 pub use self::promises::Promised;
 use crate::error::HistoryError;
+use crate::spacing::Spacing;
 use crate::names::{COPIES, Layer, Life, Name};
 use crate::reserve::{Reserve, Spending};
 use crate::retention::{Command, Policy, Refusal};
 use crate::store::{HistoryStore, any_copy};
 
 const VERSION: u32 = 1;
+/// It keeps out the releases that would take the store for a usual one.
+const VERSION_WITH_SPACING: u32 = 2;
 const LATER_RELEASE: &str = "a later release wrote it";
 const LISTED_AT_ONCE: usize = 1000;
 
@@ -56,6 +59,8 @@ struct Edition {
     version: u32,
     ledger: LedgerId,
     slicing: Slicing,
+    #[serde(default, skip_serializing_if = "Spacing::is_usual")]
+    spacing: Spacing,
     number: u64,
     /// What led here from the edition before.
     command: Option<Command>,
@@ -88,7 +93,22 @@ impl Kept {
     }
 }
 
+fn version_for(spacing: Spacing) -> u32 {
+    if spacing.is_usual() { VERSION } else { VERSION_WITH_SPACING }
+}
+
 impl Edition {
+    fn new(
+        ledger: LedgerId,
+        slicing: Slicing,
+        number: u64,
+        command: Option<Command>,
+        policy: Policy,
+    ) -> Self {
+        let spacing = Spacing::current();
+        Self { version: version_for(spacing), ledger, slicing, spacing, number, command, policy }
+    }
+
     fn encode(&self) -> Bytes {
         let line = serde_json::to_string(self).expect("its keys are numbers and names");
         format!("{line}\n{}\n", Digest::of(line.as_bytes())).into()
@@ -101,7 +121,7 @@ impl Edition {
             .ok_or("it fails its digest")?;
         let edition = serde_json::from_str::<Self>(line).ok();
         edition
-            .filter(|it| it.version == VERSION && it.policy.is_well_formed())
+            .filter(|it| it.version == version_for(it.spacing) && it.policy.is_well_formed())
             .ok_or(LATER_RELEASE)
     }
 }
@@ -151,8 +171,7 @@ impl History {
 
     /// The last step in filling a store. If it has a policy already, that one stands.
     pub async fn found(&self, slicing: Slicing, policy: Policy) -> Result<Kept, HistoryError> {
-        let ledger = self.ledger;
-        let first = Edition { version: VERSION, ledger, slicing, number: 0, command: None, policy };
+        let first = Edition::new(self.ledger, slicing, 0, None, policy);
         match &self.leftover {
             Some(leftover) => self.found_after(leftover, first).await?,
             None => _ = self.offer(&first).await?,
@@ -292,14 +311,8 @@ impl History {
         } else if policy == *kept.policy && writing == Writing::IfChanged {
             return Ok(Some(Ok(kept.clone())));
         }
-        let next = Edition {
-            version: VERSION,
-            ledger: self.ledger,
-            slicing: kept.store.slicing,
-            number: kept.edition + 1,
-            command: Some(command.clone()),
-            policy,
-        };
+        let command = Some(command.clone());
+        let next = Edition::new(self.ledger, kept.store.slicing, kept.edition + 1, command, policy);
         Ok(self.offer(&next).await?.then(|| Ok(self.learn(next))))
     }
 
@@ -368,7 +381,14 @@ impl History {
             }
         });
         let edition = edition.await?;
-        if edition.ledger == self.ledger { Ok(edition) } else { Err(HistoryError::OtherLedger) }
+        if edition.ledger != self.ledger {
+            return Err(HistoryError::OtherLedger);
+        } else if edition.spacing != Spacing::current() {
+            let problem =
+                format!("its blocks have other spans: set {}={}", Spacing::VARIABLE, edition.spacing);
+            return Err(StoreError::new(StoreErrorKind::Misconfigured, problem).into());
+        }
+        Ok(edition)
     }
 
     pub(crate) async fn policy_of(&self, edition: u64) -> Result<Policy, HistoryError> {

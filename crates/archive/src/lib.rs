@@ -12,7 +12,7 @@
 //! |---|---|
 //! | The way in | `history`, `reach`, `listing`, `search` |
 //! | A second store | `copying` |
-//! | Where things are | `spans`, `prefix`, `names` |
+//! | Where things are | `spacing`, `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part`, `stretch` |
 //! | Writing and reading each kind | `store`, `pacing`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
 //! | The past | `changes`, `snapshots`, `packing`, `merging`, `block_check`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
@@ -40,6 +40,7 @@ mod headers;
 mod history;
 mod keeper;
 mod layers;
+mod spacing;
 mod levels;
 mod listed_changes;
 mod listing;
@@ -81,6 +82,7 @@ pub use evidence::EvidenceFile;
 pub use front::{Front, SliceNote};
 pub use history::{History, Kept, Promised};
 pub use keeper::{Helper, Keeper, KeeperSettings};
+pub use spacing::Spacing;
 pub use listed_changes::Lines;
 pub use names::{COPIES, Document, Layer, Life, Name, Traced};
 pub use owner::Owner;
@@ -95,7 +97,7 @@ pub use retention::{Command, Policy, Refusal, Term};
 pub use search::last_where;
 pub use sharing::{Made, Share};
 pub use snapshots::{Snapshot, WrittenPart};
-pub use spans::{Level, Run, SNAPSHOT_BATCHES, Span};
+pub use spans::{Level, Run, Span};
 pub use store::HistoryStore;
 pub use sweep::{Sweeper, Swept};
 pub use unpacking::Unpacked;

@@ -29,7 +29,6 @@ const ROOM_PER_TAG: usize = 64;
 /// About 3 GB, once they are lines.
 const MOST_ROOM: usize = 1 << 24;
 const MOST_GROWTH: u64 = 8;
-const BLOCK_BATCHES: u64 = Level::Large.batches();
 /// Up to this many are read on the caller's own task.
 const TAGS_PER_TASK: usize = 4096;
 const MOST_TASKS: usize = 32;
@@ -109,9 +108,10 @@ impl Kept {
             prefixes: Prefix::of_tags(tags),
         });
         assert_eq!(search.places.len(), tags.len(), "the tags are distinct");
-        let rounds = stream::try_unfold((period.opening.batch, BLOCK_BATCHES), move |state| {
-            search.clone().round(state)
-        });
+        let rounds =
+            stream::try_unfold((period.opening.batch, Level::Large.batches()), move |state| {
+                search.clone().round(state)
+            });
         rounds.boxed()
     }
 }
@@ -128,7 +128,7 @@ impl Search {
             return Ok(None);
         }
         // A block in which a round ends is read again by the next.
-        let step = if reach < BLOCK_BATCHES { 1 } else { BLOCK_BATCHES };
+        let step = if reach < Level::Large.batches() { 1 } else { Level::Large.batches() };
         let tried = done.saturating_add(reach).round_down(step).min(self.closing.batch);
         let (found, last) = self.earliest(done + 1..=tried).await?;
         let reach = if last < tried {
@@ -136,7 +136,7 @@ impl Search {
         } else {
             let fitting =
                 (last - done).saturating_mul(self.aimed as u64) / found.len().max(1) as u64;
-            fitting.clamp(reach.min(BLOCK_BATCHES), reach.saturating_mul(MOST_GROWTH))
+            fitting.clamp(reach.min(Level::Large.batches()), reach.saturating_mul(MOST_GROWTH))
         };
         Ok(Some((self.lines(found).await?, (last, reach))))
     }

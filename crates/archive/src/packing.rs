@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rootbook_io::reached;
 use rootbook_protocol::{Encoded, Header};
 
 use crate::crew::side_by_side;
@@ -117,7 +118,13 @@ impl HistoryStore {
         let manifest = Manifest { shape, copies, top: None };
         self.check_preambles(Layer::of(span), &manifest).await?;
         // A crash before this leaves parts that no reader looks at, and that the next try finds.
-        self.put_manifest(Layer::of(span), &manifest).await
+        self.put_manifest(Layer::of(span), &manifest).await?;
+        match span.level {
+            Level::Small => reached!("store: a small block is made"),
+            Level::Medium => reached!("store: a medium block is made"),
+            Level::Large => reached!("store: a large block is made"),
+        }
+        Ok(())
     }
 
     pub(crate) async fn pack_share(

@@ -15,6 +15,7 @@ use rootbook_protocol::{DecodeError, LedgerId, Reader};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::ensure;
+use crate::spacing::Spacing;
 use crate::names::{Layer, Name};
 use crate::prefix::Prefix;
 use crate::stretch::{Form, Stretch};
@@ -22,8 +23,7 @@ use crate::versions::{self, Version};
 
 pub const PREAMBLE: [u8; 4] = *b"RBl\x01";
 const PLACE_BYTES: u64 = 12;
-/// On average a part or chunk holds from half of this to all of it.
-pub const PART_VERSIONS: u64 = 1 << 20;
+/// On average a chunk holds from half of this to all of it.
 const CHUNK_VERSIONS: u64 = 512;
 
 /// How a layer is cut up.
@@ -44,7 +44,7 @@ impl Shape {
 
     /// For one that came from another process. No layer has over a million times a part's versions.
     pub fn is_well_formed(self) -> bool {
-        let part_bits = PART_VERSIONS.ilog2() as usize;
+        let part_bits = Spacing::USUAL.part_versions.ilog2() as usize;
         self.part_depth <= part_bits
             && (self.part_depth..=self.part_depth + part_bits).contains(&self.chunk_depth)
     }

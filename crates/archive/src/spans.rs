@@ -6,8 +6,7 @@ use std::ops::RangeInclusive;
 use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 
-/// A snapshot is made at each multiple. Only those that end a large block last.
-pub const SNAPSHOT_BATCHES: u64 = 32_768;
+use crate::spacing::Spacing;
 
 /// Batches with no gap: a lasting snapshot at `base`, and every delta after it.
 ///
@@ -41,12 +40,12 @@ pub struct Span {
 }
 
 impl Level {
-    /// At two batches a second: 32 seconds, 17 minutes and 18 hours.
-    pub const fn batches(self) -> u64 {
+    pub fn batches(self) -> u64 {
+        let spacing = Spacing::current();
         match self {
-            Self::Small => 64,
-            Self::Medium => 2048,
-            Self::Large => 131_072,
+            Self::Small => spacing.small,
+            Self::Medium => spacing.medium,
+            Self::Large => spacing.large,
         }
     }
 

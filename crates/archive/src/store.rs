@@ -11,9 +11,9 @@ use tokio::sync::Semaphore;
 
 use crate::crew::Crew;
 use crate::error::{HistoryError, require, unless_missing};
+use crate::spacing::Spacing;
 use crate::names::{COPIES, Name};
 use crate::pacing::{Pace, Paced};
-use crate::part::PART_VERSIONS;
 use crate::sharing::Dealer;
 
 /// They bound memory. A read takes one turn, and one more for each [`BYTES_PER_TURN`].
@@ -119,7 +119,7 @@ impl HistoryStore {
             objects,
             ledger,
             slicing,
-            part_versions: PART_VERSIONS,
+            part_versions: Spacing::current().part_versions,
             crew: None,
             dealer: None,
             turns,
@@ -130,7 +130,7 @@ impl HistoryStore {
     /// but two writers that differ in this would use up each other's spare names.
     #[must_use]
     pub fn with_parts_of(self, part_versions: u64) -> Self {
-        assert!((1..=PART_VERSIONS).contains(&part_versions));
+        assert!((1..=Spacing::USUAL.part_versions).contains(&part_versions));
         Self { part_versions, ..self }
     }
 

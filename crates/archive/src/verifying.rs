@@ -12,10 +12,11 @@ use crate::cells::join;
 use crate::error::{HistoryError, is_sound, unless_missing};
 use crate::front::{Front, check_chain};
 use crate::history::{History, Kept};
+use crate::spacing::Spacing;
 use crate::names::{Document, Layer, Life, Name, Traced};
 use crate::owner::Owner;
 use crate::sharing::Work;
-use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
+use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
 
 const AT_ONCE: usize = 8;
@@ -250,8 +251,10 @@ impl Pass<'_> {
             let spans = run.spans(level, batches.clone()).into_iter();
             steps.extend(spans.filter(|span| span.last <= last).map(Step::Block));
         }
-        let first = BatchNumber(batches.start().0.next_multiple_of(SNAPSHOT_BATCHES));
-        steps.extend(first.through(last).step_by(SNAPSHOT_BATCHES as usize).map(Step::Snapshot));
+        let first = BatchNumber(batches.start().0.next_multiple_of(Spacing::current().snapshot));
+        steps.extend(
+            first.through(last).step_by(Spacing::current().snapshot as usize).map(Step::Snapshot),
+        );
         let start = self.step.load(Relaxed).min(steps.len());
         let faults = || self.found.lock().faults.len();
         let (earlier, later) = steps.split_at(start);

@@ -18,6 +18,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use rootbook_archive::Spacing;
 
 use commands::Command;
 pub use commands::{Node, on_every_core};
@@ -68,7 +69,15 @@ pub fn run_program<C: Subcommand>(
     privacy::forbid_core_dumps();
     rootbook_node::raise_file_limit();
     let output = Output { json };
-    finish(output, run(command, output))
+    finish(output, choose_spacing().and_then(|()| run(command, output)))
+}
+
+fn choose_spacing() -> Result<()> {
+    if let Some(text) = std::env::var_os(Spacing::VARIABLE) {
+        let spacing = text.to_string_lossy().parse::<Spacing>();
+        spacing.map_err(|problem| anyhow::anyhow!("{}: {problem}", Spacing::VARIABLE))?.choose();
+    }
+    Ok(())
 }
 
 /// For a command line that has not been parsed.

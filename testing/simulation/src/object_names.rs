@@ -1,5 +1,7 @@
 //! As much of the history's layout as the faults and the checks go by.
 
+use rootbook_archive::Spacing;
+
 pub const BATCHES: &str = "recent/batches/";
 pub const BLOCKS: &str = "recent/small-blocks/";
 pub const FRONTS: &str = "kept/fronts/";
@@ -7,7 +9,6 @@ pub const SNAPSHOTS: &str = "kept/snapshots/";
 pub const COSIGNATURES: &str = "kept/cosignatures/";
 pub const LOOSE_HEADERS: &str = "forever/loose-headers/";
 pub const POLICY: &str = "forever/policy/";
-const BLOCK_BATCHES: u64 = 64;
 
 /// For an object's name, or a folder's.
 pub fn is_of_history(name: &str) -> bool {
@@ -34,5 +35,6 @@ pub fn first_copy(name: &str) -> &str {
 pub fn block_of(name: &str) -> Option<u64> {
     let is_in_one = [BATCHES, BLOCKS, FRONTS].iter().any(|folder| name.starts_with(folder));
     let batch = number_of(name).filter(|_| is_in_one)?;
-    Some((batch - 1) / BLOCK_BATCHES * BLOCK_BATCHES + 1)
+    let batches = Spacing::current().small;
+    Some((batch - 1) / batches * batches + 1)
 }

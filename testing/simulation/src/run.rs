@@ -10,6 +10,7 @@ use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rootbook_archive::Spacing;
 use rootbook_checker::record::{Event, Fork, Hex};
 use rootbook_checker::{Report, Rule};
 use rootbook_protocol::Encoded;
@@ -50,8 +51,15 @@ impl Tally {
     }
 }
 
+/// A run with a long history then has three or four large blocks.
+const SHORT_SPANS: Spacing =
+    Spacing { small: 8, medium: 16, snapshot: 32, large: 64, part_versions: 16 };
+
 /// Runs a seed's random faults.
 pub fn run(seed: u64, mode: Mode) -> Result<Tally> {
+    if mode.spans {
+        SHORT_SPANS.choose();
+    }
     let mut random = SmallRng::seed_from_u64(seed);
     let shape = Shape::random(&mut random, seed).in_mode(&mut random, mode);
     let mut run = Run::new(shape, random)?;

@@ -140,7 +140,7 @@ impl Shape {
         let shape = if mode.ranges { self.split_by_range(random) } else { self };
         let shape = if mode.workers { shape.split_ledger(random) } else { shape };
         let shape = if mode.members { shape.with_changing_members() } else { shape };
-        if mode.history { shape.with_long_history(random) } else { shape }
+        if mode.history || mode.spans { shape.with_long_history(random) } else { shape }
     }
 
     /// The time when this share of the faults' time has passed.
@@ -336,6 +336,9 @@ pub struct Mode {
     /// Run for long enough that history is packed, pinned, mended and let go
     #[arg(long)]
     pub history: bool,
+    /// The same with short spans and tiny parts, so that every size of block is made
+    #[arg(long)]
+    pub spans: bool,
 }
 
 impl Mode {
@@ -345,6 +348,7 @@ impl Mode {
             ("--workers", self.workers),
             ("--members", self.members),
             ("--history", self.history),
+            ("--spans", self.spans),
         ];
         flags.into_iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag.to_owned())
     }

@@ -19,7 +19,8 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use rootbook_archive::{
-    History, HistoryStore, Keeper, KeeperSettings, Kept, Level, Life, Name, Policy, Run, Sweeper,
+    History, HistoryStore, Keeper, KeeperSettings, Kept, Spacing, Level, Life, Name, Policy, Run,
+    Sweeper,
 };
 use rootbook_io::{Host, NoDisk};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, Write, key};
@@ -34,7 +35,7 @@ use crate::books::{Cell, FULL_CELL_DEPTH, Step};
 use crate::far_store::FarStore;
 
 const DAY: u64 = 172_800;
-const LARGE: u64 = Level::Large.batches();
+const LARGE: u64 = Spacing::USUAL.large;
 const RUN: Run = Run::FROM_GENESIS;
 const ASSET: &str = "BTC";
 const PROOFS: u64 = 300;

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rootbook_archive::{HistoryStore, Kept, Layer, Level, Name, Policy, Prefix, Run};
+use rootbook_archive::{HistoryStore, Kept, Layer, Spacing, Name, Policy, Prefix, Run};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, Write, key};
 use rootbook_objects::{Creation, Objects, StoreError, async_trait};
 use rootbook_protocol::{BatchId, BatchNumber, Encoded, Header, Period, SigningKey, Tag};
 
-pub const BLOCK: u64 = Level::Large.batches();
+pub const BLOCK: u64 = Spacing::USUAL.large;
 pub const PART_DEPTH: usize = 13;
 const CHUNK_DEPTH: usize = 24;
 const CHUNKS: u64 = 1 << (CHUNK_DEPTH - PART_DEPTH);

@@ -8,9 +8,10 @@ use rootbook_protocol::BatchNumber;
 use super::{Lost, Need, OBJECTS_AT_ONCE, Pass};
 use crate::error::{HistoryError, unless_missing};
 use crate::history::Kept;
+use crate::spacing::Spacing;
 use crate::listing::{PAGE_NAMES, just_before};
 use crate::names::{Document, Layer, Life, Name, Traced};
-use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
+use crate::spans::{Level, Run, Span};
 
 impl Pass<'_> {
     /// `batch` is the copy's newest.
@@ -119,7 +120,7 @@ impl Pass<'_> {
         after: BatchNumber,
         last: BatchNumber,
     ) -> Result<(), HistoryError> {
-        let mut batch = after.round_down(SNAPSHOT_BATCHES) + SNAPSHOT_BATCHES;
+        let mut batch = after.round_down(Spacing::current().snapshot) + Spacing::current().snapshot;
         while batch <= last {
             let lasts = batch % Level::Large.batches() == 0;
             let life = if lasts { Life::Lasting } else { Life::Interim };
@@ -129,7 +130,7 @@ impl Pass<'_> {
             } else {
                 self.offer_if_lacking(name, Need::Optional).await?;
             }
-            batch += SNAPSHOT_BATCHES;
+            batch += Spacing::current().snapshot;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use rootbook_io::{Disk, Host, Lane, Retry};
 use rootbook_protocol::BatchNumber;
 use tokio::sync::OwnedMutexGuard;
 
-use super::{Edition, History, Kept, Promises, VERSION};
+use super::{Edition, History, Kept, Promises};
 use crate::error::HistoryError;
 use crate::names::Name;
 use crate::retention::{Command, Policy, Term};
@@ -92,14 +92,9 @@ async fn note(mut promises: OwnedMutexGuard<Promises>, host: &Host, kept: &Kept)
     };
     if !promises.noted.as_ref().is_some_and(still_serves) {
         promises.is_unsaved = true;
-        promises.noted = Some(Edition {
-            version: VERSION,
-            ledger: kept.store.ledger,
-            slicing: kept.store.slicing,
-            number: kept.edition,
-            command: None,
-            policy: Policy::clone(&kept.policy),
-        });
+        let policy = Policy::clone(&kept.policy);
+        promises.noted =
+            Some(Edition::new(kept.store.ledger, kept.store.slicing, kept.edition, None, policy));
     }
     promises.upheld = Some(kept.clone());
     let Some(noted) = promises.noted.as_ref().filter(|_| promises.is_unsaved) else { return };

@@ -10,11 +10,12 @@ use super::{Chore, JOBS_AT_ONCE, Keeper};
 use crate::crew::Crew;
 use crate::error::HistoryError;
 use crate::history::Kept;
+use crate::spacing::Spacing;
 use crate::names::{Layer, Life, Name};
 use crate::pacing::Pace;
 use crate::retention::{Command, Policy};
 use crate::sharing::Haste;
-use crate::spans::{Level, Run, SNAPSHOT_BATCHES, Span};
+use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
 use crate::verifying::Seen;
 
@@ -134,7 +135,7 @@ impl Keeper {
     ) -> Result<Option<Job>, HistoryError> {
         let run = kept.policy.newest_run();
         let from = self.done_in(kept, Chore::Snapshots);
-        let batch = ready.round_down(SNAPSHOT_BATCHES);
+        let batch = ready.round_down(Spacing::current().snapshot);
         if batch <= from.max(run.base) || batch % Level::Large.batches() == 0 {
             return Ok(None);
         } else if kept.store.has(Name::Manifest(Layer::Snapshot(Life::Interim, batch))).await? {
@@ -168,7 +169,7 @@ impl Keeper {
             Work::Pack(_, span) | Work::Merge(Some((_, span))) => {
                 span.last + span.level.batches() / 2
             }
-            Work::Snapshot(_, batch) => batch + SNAPSHOT_BATCHES / 2,
+            Work::Snapshot(_, batch) => batch + Spacing::current().snapshot / 2,
             Work::Merge(None) | Work::RaiseFloor(_) => BatchNumber::MAX,
         };
         let owner = self.owner.clone();
@@ -193,7 +194,8 @@ impl Keeper {
         let kept = &Kept { store: store.into(), ..kept.clone() };
         match job.work {
             Work::Pack(run, span) => {
-                if span.level == Level::Medium {
+                let bound = BatchNumber(span.last.0.next_multiple_of(Level::Medium.batches()));
+                if span.level == Level::Medium && bound % Name::HEADER_BATCHES == 0 {
                     // First, so that the block shows that this was done. A scrub reports a failure.
                     match kept.join_headers(&*self.owner, span.first - 1).await {
                         Err(failure) if !failure.calls_for_mending() => return Err(failure),

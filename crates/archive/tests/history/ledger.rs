@@ -6,13 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rootbook_archive::{HistoryError, HistoryStore, Level, Life, Prefix, Run, Version};
+use rootbook_archive::{HistoryError, HistoryStore, Spacing, Level, Life, Prefix, Run, Version};
 use rootbook_model::{Draft, LEDGER, Model, SECRET, Write};
 use rootbook_objects::Objects;
 use rootbook_protocol::{BatchNumber, Blinder, Form, Header, OpenRecord, Subtree};
 
 /// Where the first large block ends. A ledger that starts just before it has short blocks.
-pub const BOUND: BatchNumber = BatchNumber(Level::Large.batches());
+pub const BOUND: BatchNumber = BatchNumber(Spacing::USUAL.large);
 
 pub struct Ledger {
     pub run: Run,

@@ -1,6 +1,6 @@
 //! The same answers at every stage of a batch's life.
 
-use rootbook_archive::{Command, HistoryError, Level, Life, Policy, SNAPSHOT_BATCHES, Sweeper};
+use rootbook_archive::{Command, HistoryError, Spacing, Level, Life, Policy, Sweeper};
 use rootbook_objects::{Location, MemoryStore, S3Server};
 use rootbook_protocol::BatchNumber;
 
@@ -49,7 +49,7 @@ async fn every_batch_comes_back_until_the_floor_passes_it_and_a_held_one_after_t
 
 #[tokio::test]
 async fn a_reader_starts_from_an_interim_snapshot() {
-    let middle = BatchNumber(SNAPSHOT_BATCHES);
+    let middle = BatchNumber(Spacing::USUAL.snapshot);
     let ledger = Ledger::new(2, 2, 40, middle - 10, middle + 10);
     let memory = MemoryStore::new(0);
     let store = ledger.open(memory.objects());

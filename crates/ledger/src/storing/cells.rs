@@ -17,7 +17,6 @@ use tokio::time::sleep;
 use crate::node::Node;
 use crate::split::cells_of_workers;
 
-const SPAN_BATCHES: u64 = Level::Small.batches();
 /// Each takes up to 21 MB.
 const WAITING_SPANS: usize = 4;
 /// A node leaves a span for this long to each whose turn comes before its own.
@@ -41,14 +40,15 @@ pub async fn run(node: Arc<Node>, reader: Reader, history: History) -> Infallibl
 }
 
 async fn gather_each(node: &Node, reader: &Reader, spans: Sender<Gathered>) -> Infallible {
+    let span_batches = Level::Small.batches();
     // A restart replays the batches that the tree retains, so the span under way may be whole.
     let newest = node.views.when(|_| true).await.newest.header.batch;
-    let mut last = newest.saturating_sub(1).round_down(SPAN_BATCHES);
+    let mut last = newest.saturating_sub(1).round_down(span_batches);
     loop {
         let first = last
-            .max(node.history.newest().saturating_sub(SPAN_BATCHES).round_down(SPAN_BATCHES))
+            .max(node.history.newest().saturating_sub(span_batches).round_down(span_batches))
             + 1;
-        last = first + (SPAN_BATCHES - 1);
+        last = first + (span_batches - 1);
         let mut batches = Vec::new();
         for batch in first.through(last) {
             node.history.until_published(batch).await;
@@ -83,7 +83,7 @@ async fn rows_of(node: &Node, reader: &Reader, header: &Header) -> Option<Vec<Ve
 fn wanted_depth(node: &Node) -> usize {
     let archive = &node.history.archive;
     let Some((head, oldest)) = archive.head().zip(archive.oldest()) else { return 0 };
-    let before = head.batch().saturating_sub(SPAN_BATCHES).max(oldest.saturating_sub(1));
+    let before = head.batch().saturating_sub(Level::Small.batches()).max(oldest.saturating_sub(1));
     let bytes = archive.bytes_after(before) / head.batch().saturating_since(before).max(1);
     let entries = head.table.iter().map(|slice| slice.subtree.count).sum();
     cell_depth(entries, bytes / Form::Open.record_bytes() as u64)
