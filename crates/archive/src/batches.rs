@@ -11,12 +11,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use rootbook_objects::Creation;
 use rootbook_protocol::{
-    BatchNumber, Digest, Encoded, Header, Published, Reader, SignedHeader, SliceRange,
+    BatchNumber, Encoded, Header, Published, Reader, SignedHeader, SliceRange,
 };
 
 use crate::checksum;
 use crate::error::{HistoryError, require};
-use crate::front::Front;
+use crate::front::{Front, digests};
 use crate::history::Kept;
 use crate::names::Name;
 use crate::spans::{Level, Span};
@@ -76,13 +76,12 @@ async fn read_slices_and_more(
         front_bytes + (0..slice).map(|before| front.slice_bytes(before) as u64).sum::<u64>()
     };
     let mut rest = stored.range(offset(slices.start)..offset(slices.end) + more).await?;
-    let mut found = Vec::new();
-    for slice in slices {
-        let bytes = rest.split_to(front.slice_bytes(slice).min(rest.len()));
-        if Digest::of(&bytes) != front.published.table[slice].open {
+    let cut = |slice| rest.split_to(front.slice_bytes(slice).min(rest.len()));
+    let found = Vec::from_iter(slices.clone().map(cut));
+    for (slice, digest) in slices.zip(digests(&found)) {
+        if digest != front.published.table[slice].open {
             return Err(stored.damaged(format!("slice {slice} fails its digest")));
         }
-        found.push(bytes);
     }
     Ok((found, rest))
 }

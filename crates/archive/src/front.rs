@@ -5,6 +5,7 @@
 //! ```
 
 use bytes::Bytes;
+use rootbook_hash::Lanes;
 use rootbook_protocol::{
     Blinder, DecodeError, Digest, Encoded, Form, Header, HeaderHash, OpenRecord, Published, Reader,
     SignedHeader, SliceHead, SliceSummary, Slicing, decode_slice,
@@ -29,6 +30,11 @@ pub struct SliceNote {
     pub changes: u32,
 }
 
+pub fn digests(slices: &[Bytes]) -> Vec<Digest> {
+    let slices = Vec::from_iter(slices.iter().map(|slice| &slice[..]));
+    Lanes::fastest().long_messages(&slices).into_iter().map(Digest).collect()
+}
+
 impl Front {
     /// Every front of a ledger has this length.
     pub(crate) fn bytes(slicing: Slicing) -> u64 {
@@ -38,12 +44,13 @@ impl Front {
 
     /// Checks that `slices` are the batch's open delta. Genesis has none.
     pub(crate) fn of_delta(published: &Published, slices: &[Bytes]) -> Result<Self, HistoryError> {
-        let note = |(bytes, summary): (&Bytes, &SliceSummary)| {
+        let note = |((bytes, digest), summary): ((&Bytes, Digest), &SliceSummary)| {
             let (head, _) = decode_slice::<OpenRecord>(bytes).ok()?;
             let note = SliceNote { blinder: head.blinder?, changes: head.count.try_into().ok()? };
-            (Digest::of(bytes) == summary.open).then_some(note)
+            (digest == summary.open).then_some(note)
         };
-        let mut notes: Vec<_> = slices.iter().zip(&published.table).map_while(note).collect();
+        let hashed = slices.iter().zip(digests(slices));
+        let mut notes: Vec<_> = hashed.zip(&published.table).map_while(note).collect();
         let are_signed = notes.len() == slices.len();
         if published.batch() == 0 {
             notes = vec![SliceNote { blinder: Blinder::ZERO, changes: 0 }; published.table.len()];

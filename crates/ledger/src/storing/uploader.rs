@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -14,14 +15,14 @@ use parking_lot::Mutex;
 use rootbook_archive::{BatchObject, History, HistoryError, Kept, Name};
 use rootbook_feed::FeedError;
 use rootbook_io::trace::Stage;
-use rootbook_io::{Counter, Histogram, Lane, reached};
+use rootbook_io::{Counter, Histogram, Lane, drive, reached};
 use rootbook_objects::{Creation, StoreErrorKind};
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_submit::{LastNote, Note};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::turns::Turns;
+use super::turns::{Turns, time_to_send};
 use crate::node::Node;
 use crate::rollback::{contradicts, examine};
 
@@ -30,7 +31,10 @@ const TURN: Duration = Duration::from_millis(250);
 /// The root's own syncs go first. It also keeps the last turn off the next close, at two batches a second.
 const HOLD: Duration = Duration::from_millis(40);
 const BATCHES_AT_ONCE: usize = rootbook_archive::UPLOADS_AT_ONCE as usize;
-const BYTES_AT_ONCE: usize = 128 << 20;
+/// Of batches in hand: at least this, or one of so many parts of the node's memory. Each is in hand for as
+/// long as its upload takes, which is seconds at a million changes a second.
+const LEAST_BYTES_AT_ONCE: u64 = 128 << 20;
+const PARTS_OF_MEMORY: u64 = 64;
 const RETRY: Duration = Duration::from_millis(500);
 /// With no batch to store, it still looks this often for the newest.
 const IDLE_CHECK: Duration = Duration::from_secs(2);
@@ -49,7 +53,7 @@ pub(super) enum Failure {
 }
 
 struct Uploader<'a> {
-    node: &'a Node,
+    node: &'a Arc<Node>,
     history: History,
     /// Each batch up to this one was sound in the store when this node looked.
     seen: watch::Sender<BatchNumber>,
@@ -59,7 +63,7 @@ struct Uploader<'a> {
     write_times: Histogram,
 }
 
-pub async fn run(node: &Node, history: &History) -> Infallible {
+pub async fn run(node: &Arc<Node>, history: &History) -> Infallible {
     let metrics = &node.host.metrics;
     let uploader = Uploader {
         node,
@@ -101,7 +105,7 @@ pub async fn run(node: &Node, history: &History) -> Infallible {
 
 /// For a batch that was stored, and whose object has since been lost or damaged.
 pub(super) async fn write_again(
-    node: &Node,
+    node: &Arc<Node>,
     history: &History,
     batch: BatchNumber,
 ) -> Result<(), Failure> {
@@ -110,7 +114,7 @@ pub(super) async fn write_again(
 
 /// Gives the size of its delta, and whether it was there already.
 async fn upload(
-    node: &Node,
+    node: &Arc<Node>,
     kept: &Kept,
     batch: BatchNumber,
 ) -> Result<(usize, Creation), Failure> {
@@ -121,11 +125,15 @@ async fn upload(
         LastNote::Saved(last) if last.batch == batch => Some(last.note.clone()),
         _ => None,
     });
-    let encode = move || {
-        BatchObject::new(&delta.published, &delta.slices, note.as_ref().map(Note::as_bytes))
+    let (store, own) = (kept.store.clone(), node.clone());
+    // A bucket's client hashes the object once more, which would hold up a thread that serves sockets.
+    let put = async move {
+        let note = note.as_ref().map(Note::as_bytes);
+        let object = BatchObject::new(&delta.published, &delta.slices, note)?;
+        drop(delta);
+        store.put_batch_object(object, |other| contradicts(&own, other)).await
     };
-    let object = node.host.workers.run(Lane::Background, encode).await?;
-    Ok((bytes, kept.store.put_batch_object(object, |other| contradicts(node, other)).await?))
+    Ok((bytes, drive(node.host.workers.clone(), Lane::Background, put).await?))
 }
 
 impl Uploader<'_> {
@@ -215,6 +223,8 @@ impl Uploader<'_> {
         let history = &self.node.history;
         let turns = Mutex::new(Turns::new(BATCHES_AT_ONCE as u64));
         let mut uploads = FuturesOrdered::new();
+        let memory_bytes = self.node.settings.replica.store.memory_mib << 20;
+        let bytes_at_once = LEAST_BYTES_AT_ONCE.max(memory_bytes / PARTS_OF_MEMORY) as usize;
         let mut at_once = 1;
         let mut next = self.seen() + 1;
         loop {
@@ -223,7 +233,7 @@ impl Uploader<'_> {
                 Some(ended) = uploads.next() => match ended {
                     Ok(bytes) => {
                         self.seen.send_modify(|seen| *seen += 1);
-                        at_once = (BYTES_AT_ONCE / usize::max(bytes, 1)).clamp(1, BATCHES_AT_ONCE.min(2 * at_once));
+                        at_once = (bytes_at_once / usize::max(bytes, 1)).clamp(1, BATCHES_AT_ONCE.min(2 * at_once));
                     }
                     Err(failure) => return failure,
                 },
@@ -249,6 +259,9 @@ impl Uploader<'_> {
         let turn = self.node.turn();
         let mut is_first_to_try = turn == 0 && batch == history.newest();
         let hold = if batch == history.newest() { HOLD } else { Duration::ZERO };
+        // Or it would send every large batch again, while another's upload is still under way.
+        let sending = time_to_send(history.archive.bytes_in(batch..batch + 1));
+        let own_turn = Instant::now() + sending * turn.min(2) as u32;
         sleep(hold + TURN * turn.min(2) as u32).await;
         let signed = history.header(batch).await;
         // The list goes first, so whoever finds the batch in the store can count on its list.
@@ -264,7 +277,7 @@ impl Uploader<'_> {
                 return Ok(bytes);
             }
             is_first_to_try = false;
-            let gives_way = turns.lock().gives_way(turn);
+            let gives_way = Instant::now() < own_turn || turns.lock().gives_way(turn);
             if !has_room(&self.seen()) {
                 drop(self.seen.subscribe().wait_for(has_room).await);
             } else if gives_way {
@@ -305,7 +318,7 @@ impl Uploader<'_> {
             written => written?,
         };
         reached!("store: a batch is written");
-        turns.lock().wrote(&own, creation);
+        turns.lock().wrote(&own, bytes as u64, creation);
         self.written.inc();
         self.write_times.observe(own.began.elapsed().as_secs_f64());
         Ok(Some(bytes))
