@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
-use rootbook_archive::{History, Keeper, KeeperSettings, Kept, Name, Policy, Run};
+use rootbook_archive::{History, Keeper, KeeperSettings, Kept, Name, Owner, Policy, Run};
 use rootbook_hash::Lanes;
 use rootbook_io::{Host, NoDisk, Threads};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, Write, key};
@@ -96,6 +96,24 @@ impl Objects for Timed {
     }
 }
 
+/// As a ledger node of 32 GiB, which trusts every header.
+struct LedgerNode;
+
+#[async_trait]
+impl Owner for LedgerNode {
+    fn stored(&self) -> Option<BatchNumber> {
+        None
+    }
+
+    async fn trusts(&self, _: &SignedHeader) -> bool {
+        true
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        (32 << 30) / 10
+    }
+}
+
 fn delta(batch: BatchNumber, slicing: Slicing) -> Vec<Bytes> {
     let mut random = SmallRng::seed_from_u64(batch.0);
     let entries = ENTRIES_A_SLICE * slicing.count() as u64;
@@ -160,9 +178,8 @@ async fn main() -> Result<()> {
         marks: Mutex::default(),
     });
     let host = Host { workers: Arc::new(Threads::new(0)?), ..Host::inline(NoDisk) };
-    let trusts_all = Arc::new(|_: &SignedHeader| true);
     let history = History::new(timed.clone(), LEDGER);
-    let keeper = Keeper::new(&host, history, trusts_all, KeeperSettings::default());
+    let keeper = Keeper::new(&host, history, Arc::new(LedgerNode), KeeperSettings::default());
     timed.mark("");
     keeper.catch_up().await?;
 

@@ -26,6 +26,8 @@ const FAR: Duration = Duration::from_millis(100);
 /// After this long with no answer, a serving node's window says nothing of the store.
 const LULL: Duration = Duration::from_secs(2);
 const TRIES: usize = 4;
+/// A write of this much takes a bucket far longer for its bytes than for its distance.
+const BULK_BYTES: usize = 2 << 20;
 
 type Answer = Result<Option<Bytes>, StoreError>;
 
@@ -37,13 +39,15 @@ pub enum Pace {
     Gentle,
     /// As `Brisk`, for a node whose callers may come back in a crowd when the store has changed.
     Serving,
+    /// As `Gentle`, for large writes. They are held against each other, by their time for each byte.
+    Bulk,
 }
 
 impl Pace {
     fn first_size(self) -> usize {
         match self {
             Self::Brisk | Self::Serving => 32,
-            Self::Gentle => FEWEST,
+            Self::Gentle | Self::Bulk => FEWEST,
         }
     }
 }
@@ -87,7 +91,7 @@ impl Window {
         let usual = self.usual.unwrap_or(quickest).min(2 * quickest + ms(40));
         NEVER_PROMPT.min(match self.pace {
             Pace::Brisk | Pace::Serving => usual + usual.min(FAR) + ms(40),
-            Pace::Gentle => usual * 5 / 4 + ms(5),
+            Pace::Gentle | Pace::Bulk => usual * 5 / 4 + ms(5),
         })
     }
 
@@ -115,10 +119,11 @@ impl Window {
     }
 
     fn learn(&mut self, sample: &Sample) {
-        let took = sample.took.max(Duration::from_micros(100));
+        let whole = sample.took.max(Duration::from_micros(100));
+        let took = whole.div_f64(1.0 + sample.bytes as f64 / BYTES_PER_ROUND_TRIP);
         let was_alone = sample.under_way_at_start.max(sample.under_way_at_end) <= FEWEST;
-        let quickest = self.quickest_after(took, was_alone);
-        let took = took.div_f64(1.0 + sample.bytes as f64 / BYTES_PER_ROUND_TRIP);
+        let is_bulk = matches!(self.pace, Pace::Bulk);
+        let quickest = self.quickest_after(if is_bulk { took } else { whole }, was_alone);
         if was_alone {
             self.usual = Some(self.usual.map_or(took, |usual| (3 * usual + took) / 4));
         }
@@ -142,8 +147,9 @@ impl Window {
 pub struct Paced {
     pace: Pace,
     reads: Arc<Shared>,
-    /// A store takes longer over these, so they have a window of their own.
+    /// A store takes longer over these, so they have windows of their own.
     writes: Arc<Shared>,
+    large_writes: Arc<Shared>,
 }
 
 struct Shared {
@@ -265,7 +271,8 @@ impl Shared {
 impl Paced {
     pub fn new(objects: Arc<dyn Objects>, pace: Pace) -> Self {
         let reads = Shared::new(objects.clone(), pace);
-        Self { pace, reads, writes: Shared::new(objects, Pace::Gentle) }
+        let writes = Shared::new(objects.clone(), Pace::Gentle);
+        Self { pace, reads, writes, large_writes: Shared::new(objects, Pace::Bulk) }
     }
 
     /// A read is a task of its own. Otherwise one whose caller is busy hashing would seem slow, and
@@ -305,8 +312,9 @@ impl Objects for Paced {
     /// It stays on its caller's thread, since a bucket's client hashes the bytes.
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
         let send = |_| self.writes.objects.create(name, bytes.clone());
+        let writes = if bytes.len() < BULK_BYTES { &self.writes } else { &self.large_writes };
         match self.pace {
-            Pace::Gentle => self.writes.ask(send, |_| Some(bytes.len()), pending()).await,
+            Pace::Gentle | Pace::Bulk => writes.ask(send, |_| Some(bytes.len()), pending()).await,
             // An uploader or a command goes by its own count.
             Pace::Brisk | Pace::Serving => self.writes.objects.create(name, bytes).await,
         }

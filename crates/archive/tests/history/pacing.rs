@@ -230,6 +230,63 @@ async fn a_keepers_writes_and_any_removals_leave_a_slow_store_room_for_the_ancho
     assert_eq!(sweeper.list("", None, 1).await, Ok(Vec::new()));
 }
 
+/// Each connection carries `each`, and all of them together `line`, in MB a second.
+struct Narrow {
+    each: f64,
+    line: f64,
+    under_way: Mutex<u32>,
+    most: Mutex<u32>,
+}
+
+#[async_trait]
+impl Objects for Narrow {
+    async fn create(&self, _: &str, bytes: Bytes) -> Result<Creation, StoreError> {
+        *self.under_way.lock() += 1;
+        let mut left = bytes.len() as f64;
+        while left > 0.0 {
+            sleep_until(Instant::now() + 10 * MS).await;
+            let under_way = *self.under_way.lock();
+            let mut most = self.most.lock();
+            *most = under_way.max(*most);
+            left -= 1e4 * self.each.min(self.line / f64::from(under_way));
+        }
+        *self.under_way.lock() -= 1;
+        Ok(Creation::Created)
+    }
+
+    async fn read(&self, _: &str) -> Result<Option<Bytes>, StoreError> {
+        unreachable!("it is only written to")
+    }
+
+    async fn read_range(&self, name: &str, _: Range<u64>) -> Result<Option<Bytes>, StoreError> {
+        self.read(name).await
+    }
+
+    async fn list(&self, _: &str, _: Option<&str>, _: usize) -> Result<Vec<String>, StoreError> {
+        unreachable!("it is only written to")
+    }
+
+    async fn remove(&self, _: &str) -> Result<(), StoreError> {
+        unreachable!("it is only written to")
+    }
+}
+
+/// Held against a small write's time, every part seemed late, and only two or three went at once.
+#[tokio::test(start_paused = true)]
+async fn parts_are_written_as_many_at_once_as_do_not_slow_each_other() {
+    let part = Bytes::from(vec![0; 42_000_000]);
+    for (line, most_seconds, most_at_once) in [(1000.0, 16, 32), (40.0, 35, 3)] {
+        let narrow = Arc::new(Narrow { each: 20.0, line, under_way: 0.into(), most: 0.into() });
+        let keeper = Paced::new(narrow.clone(), Pace::Gentle);
+        let start = Instant::now();
+        assert_eq!(keeper.create("fronts", "any".into()).await, Ok(Creation::Created));
+        try_join_all((0..32).map(|_| keeper.create("part", part.clone()))).await.unwrap();
+        let (took, most) = (start.elapsed(), *narrow.most.lock());
+        println!("32 parts on a line of {line} MB/s: {took:?}, up to {most} at once");
+        assert!(took < most_seconds * SECOND && most <= most_at_once);
+    }
+}
+
 /// A million changes a second make a small block of 32 parts every 32 s.
 #[tokio::test(start_paused = true)]
 async fn gentle_packing_of_32_parts_keeps_up_from_100_ms_away() {
