@@ -49,7 +49,7 @@ class Node:
         ticks = 0
         for thread in (self.process / "task").iterdir():
             name, _, fields = (thread / "stat").read_text().rpartition(")")
-            if name.endswith("keeper"):
+            if re.search(r"\((keeper|packing-\d+|overdue-\d+)$", name):
                 ticks += sum(map(int, fields.split()[11:13]))
         return ticks / os.sysconf("SC_CLK_TCK")
 
