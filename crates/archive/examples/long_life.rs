@@ -15,7 +15,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use rootbook_archive::{
-    Command, History, HistoryStore, Kept, Spacing, Level, Life, Name, Prefix, Run, Span, Sweeper,
+    Command, History, HistoryStore, Kept, Level, Life, Name, Prefix, Run, Spacing, Span, Sweeper,
 };
 use rootbook_io::Inline;
 use rootbook_objects::{Folder, MemoryStore, Objects};

@@ -19,8 +19,8 @@ use rootbook_protocol::{DecodeError, Hash, Header, Reader, Root, Subtree};
 use crate::checksum::ensure;
 use crate::error::{HistoryError, require};
 use crate::front::Front;
-use crate::spacing::Spacing;
 use crate::names::Name;
+use crate::spacing::Spacing;
 use crate::spans::{Level, Span};
 use crate::store::HistoryStore;
 

@@ -27,9 +27,9 @@ use self::notes::{Note, Notes};
 pub use self::regaining::BackupEditions;
 use crate::error::{HistoryError, is_sound};
 use crate::history::{History, Kept};
-use crate::spacing::Spacing;
 use crate::names::{Layer, Life, Name};
 use crate::reach::UPLOADS_AT_ONCE;
+use crate::spacing::Spacing;
 use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
 

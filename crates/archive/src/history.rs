@@ -22,10 +22,10 @@ use serde::{Deserialize, Serialize};
 use self::discerning::Discerning;
 pub use self::promises::Promised;
 use crate::error::HistoryError;
-use crate::spacing::Spacing;
 use crate::names::{COPIES, Layer, Life, Name};
 use crate::reserve::{Reserve, Spending};
 use crate::retention::{Command, Policy, Refusal};
+use crate::spacing::Spacing;
 use crate::store::{HistoryStore, any_copy};
 
 const VERSION: u32 = 1;
@@ -384,8 +384,11 @@ impl History {
         if edition.ledger != self.ledger {
             return Err(HistoryError::OtherLedger);
         } else if edition.spacing != Spacing::current() {
-            let problem =
-                format!("its blocks have other spans: set {}={}", Spacing::VARIABLE, edition.spacing);
+            let problem = format!(
+                "its blocks have other spans: set {}={}",
+                Spacing::VARIABLE,
+                edition.spacing
+            );
             return Err(StoreError::new(StoreErrorKind::Misconfigured, problem).into());
         }
         Ok(edition)

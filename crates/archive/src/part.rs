@@ -15,9 +15,9 @@ use rootbook_protocol::{DecodeError, LedgerId, Reader};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::ensure;
-use crate::spacing::Spacing;
 use crate::names::{Layer, Name};
 use crate::prefix::Prefix;
+use crate::spacing::Spacing;
 use crate::stretch::{Form, Stretch};
 use crate::versions::{self, Version};
 

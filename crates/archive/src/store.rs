@@ -11,10 +11,10 @@ use tokio::sync::Semaphore;
 
 use crate::crew::Crew;
 use crate::error::{HistoryError, require, unless_missing};
-use crate::spacing::Spacing;
 use crate::names::{COPIES, Name};
 use crate::pacing::{Pace, Paced};
 use crate::sharing::Dealer;
+use crate::spacing::Spacing;
 
 /// They bound memory. A read takes one turn, and one more for each [`BYTES_PER_TURN`].
 const TURNS: u32 = 512;

@@ -12,10 +12,10 @@ use crate::cells::join;
 use crate::error::{HistoryError, is_sound, unless_missing};
 use crate::front::{Front, check_chain};
 use crate::history::{History, Kept};
-use crate::spacing::Spacing;
 use crate::names::{Document, Layer, Life, Name, Traced};
 use crate::owner::Owner;
 use crate::sharing::Work;
+use crate::spacing::Spacing;
 use crate::spans::{Level, Run, Span};
 use crate::store::HistoryStore;
 

@@ -19,7 +19,7 @@ use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use rootbook_archive::{
-    History, HistoryStore, Keeper, KeeperSettings, Kept, Spacing, Level, Life, Name, Policy, Run,
+    History, HistoryStore, Keeper, KeeperSettings, Kept, Level, Life, Name, Policy, Run, Spacing,
     Sweeper,
 };
 use rootbook_io::{Host, NoDisk};

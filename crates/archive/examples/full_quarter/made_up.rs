@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rootbook_archive::{HistoryStore, Kept, Layer, Spacing, Name, Policy, Prefix, Run};
+use rootbook_archive::{HistoryStore, Kept, Layer, Name, Policy, Prefix, Run, Spacing};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, Write, key};
 use rootbook_objects::{Creation, Objects, StoreError, async_trait};
 use rootbook_protocol::{BatchId, BatchNumber, Encoded, Header, Period, SigningKey, Tag};

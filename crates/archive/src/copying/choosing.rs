@@ -8,9 +8,9 @@ use rootbook_protocol::BatchNumber;
 use super::{Lost, Need, OBJECTS_AT_ONCE, Pass};
 use crate::error::{HistoryError, unless_missing};
 use crate::history::Kept;
-use crate::spacing::Spacing;
 use crate::listing::{PAGE_NAMES, just_before};
 use crate::names::{Document, Layer, Life, Name, Traced};
+use crate::spacing::Spacing;
 use crate::spans::{Level, Run, Span};
 
 impl Pass<'_> {

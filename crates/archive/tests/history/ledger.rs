@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rootbook_archive::{HistoryError, HistoryStore, Spacing, Level, Life, Prefix, Run, Version};
+use rootbook_archive::{HistoryError, HistoryStore, Level, Life, Prefix, Run, Spacing, Version};
 use rootbook_model::{Draft, LEDGER, Model, SECRET, Write};
 use rootbook_objects::Objects;
 use rootbook_protocol::{BatchNumber, Blinder, Form, Header, OpenRecord, Subtree};

@@ -1,6 +1,6 @@
 //! The same answers at every stage of a batch's life.
 
-use rootbook_archive::{Command, HistoryError, Spacing, Level, Life, Policy, Sweeper};
+use rootbook_archive::{Command, HistoryError, Level, Life, Policy, Spacing, Sweeper};
 use rootbook_objects::{Location, MemoryStore, S3Server};
 use rootbook_protocol::BatchNumber;
 
