@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use parking_lot::Mutex;
@@ -30,7 +31,7 @@ use crate::error::HistoryError;
 use crate::history::{History, Kept};
 use crate::names::{Layer, Name};
 use crate::owner::Owner;
-use crate::sharing::{Dealer, Haste};
+use crate::sharing::{Dealer, Haste, Made, Share, Way};
 
 /// A look that finds nothing due asks the store nothing.
 const LOOK: Duration = Duration::from_millis(250);
@@ -93,6 +94,30 @@ struct Queue {
     next_look: Instant,
     /// Where another keeper last left it, and when this one steps in.
     watched: Option<(BatchNumber, Instant)>,
+}
+
+struct ThroughOwner<F> {
+    owner: Arc<dyn Owner>,
+    haste: F,
+}
+
+#[async_trait]
+impl<F: Fn() -> Haste + Send + Sync> Way for ThroughOwner<F> {
+    fn nodes(&self) -> Option<(Vec<String>, BatchNumber)> {
+        // The others' scrubs stay their own, and so check on the keeper nodes.
+        if self.haste() == Haste::Scrubbing && self.owner.rank() > 0 {
+            return None;
+        }
+        Some((self.owner.keeper_nodes(), self.owner.stored()?))
+    }
+
+    fn haste(&self) -> Haste {
+        (self.haste)()
+    }
+
+    async fn ask(&self, node: &str, share: &Share) -> Result<Made, String> {
+        self.owner.ask_keeper_node(node, share).await
+    }
 }
 
 /// By the scrub's turn, the owner's copy of a batch may be gone. Every later batch rests on the others.
@@ -229,8 +254,8 @@ impl Keeper {
     }
 
     fn dealer(&self, haste: impl Fn() -> Haste + Send + Sync + 'static) -> Arc<Dealer> {
-        let haste = Arc::new(haste);
-        Arc::new(Dealer { owner: self.owner.clone(), haste, dealt: self.dealt.clone() })
+        let way = Box::new(ThroughOwner { owner: self.owner.clone(), haste });
+        Arc::new(Dealer { way, dealt: self.dealt.clone() })
     }
 
     fn behind(&self, chore: Chore) -> Duration {

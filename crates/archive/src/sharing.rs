@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -15,13 +16,10 @@ use rootbook_protocol::{BatchNumber, Encoded, Hash, Header, Subtree};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::cells::join;
 use crate::names::{COPIES, Life};
-use crate::owner::Owner;
 use crate::part::Shape;
 use crate::prefix::Prefix;
 use crate::spans::{Run, Span};
-use crate::store::HistoryStore;
 
 /// So that a quick node can take more of them than a slow one.
 const SHARES_FOR_EACH: usize = 2;
@@ -72,9 +70,17 @@ pub struct Made {
     pub(crate) cells: Vec<Subtree>,
 }
 
+/// A job's way to the keeper nodes.
+#[async_trait]
+pub(crate) trait Way: Send + Sync {
+    /// Those that it may ask, and the newest batch in its store.
+    fn nodes(&self) -> Option<(Vec<String>, BatchNumber)>;
+    fn haste(&self) -> Haste;
+    async fn ask(&self, node: &str, share: &Share) -> Result<Made, String>;
+}
+
 pub(crate) struct Dealer {
-    pub owner: Arc<dyn Owner>,
-    pub haste: Arc<dyn Fn() -> Haste + Send + Sync>,
+    pub way: Box<dyn Way>,
     /// Jobs of one share go to each node in turn.
     pub dealt: Arc<AtomicUsize>,
 }
@@ -110,10 +116,6 @@ impl Made {
     pub(crate) fn has_parts_of(&self, shape: Shape) -> bool {
         self.copies.len() == 1 << shape.part_depth && self.copies.iter().all(|&copy| copy < COPIES)
     }
-
-    pub(crate) fn has_root_of(&self, header: &Header, cell_depth: usize) -> bool {
-        self.cells.len() == 1 << cell_depth && join(&self.cells).root() == header.post_root
-    }
 }
 
 impl Deal {
@@ -139,9 +141,9 @@ impl Dealer {
                 sleep(LOOK).await;
                 continue;
             };
-            let share = Share { number: number as u64, haste: (self.haste)(), ..share.clone() };
+            let share = Share { number: number as u64, haste: self.way.haste(), ..share.clone() };
             let began = Instant::now();
-            let answer = self.owner.ask_keeper_node(&node, &share).await;
+            let answer = self.way.ask(&node, &share).await;
             let deal = &mut *deal.lock();
             match answer {
                 Ok(made) => {
@@ -158,35 +160,20 @@ impl Dealer {
             }
         }
     }
-}
 
-impl HistoryStore {
-    /// Has keeper nodes do all of `work`, on a layer whose parts are of `part_depth`. `None` if there
-    /// are none, or they could not.
-    pub(crate) async fn deal(
-        &self,
-        work: Work,
-        header: &Header,
-        part_depth: usize,
-    ) -> Option<Made> {
-        let dealer = self.dealer.as_ref()?;
-        let haste = (dealer.haste)();
-        // The others' scrubs stay their own, and so check on the keeper nodes.
-        if haste == Haste::Scrubbing && dealer.owner.rank() > 0 {
-            return None;
-        }
-        let mut nodes = dealer.owner.keeper_nodes();
-        let first = dealer.dealt.fetch_add(1, Relaxed).checked_rem(nodes.len())?;
+    /// In shares of at most `deepest` bits. `None` if there are no keeper nodes, or they could not.
+    pub async fn deal(&self, work: Work, header: &Header, deepest: usize) -> Option<Made> {
+        let (mut nodes, stored) = self.way.nodes()?;
+        let haste = self.way.haste();
+        let first = self.dealt.fetch_add(1, Relaxed).checked_rem(nodes.len())?;
         nodes.rotate_left(first);
         let wanted = if nodes.len() == 1 { 1 } else { SHARES_FOR_EACH * nodes.len() };
-        let deepest = DEEPEST_SHARE.min(part_depth).min(self.slicing.bits());
-        let depth = deepest.min(wanted.next_power_of_two().ilog2() as usize);
-        let stored = dealer.owner.stored()?;
+        let depth = DEEPEST_SHARE.min(deepest).min(wanted.next_power_of_two().ilog2() as usize);
         let share = Share { work, header: header.encode(), depth, number: 0, haste, stored };
         let shares = Prefix::ROOT.at(depth).map(|_| State::Waiting).collect();
         let deal = Mutex::new(Deal { shares, longest: Duration::ZERO });
 
-        let dealings = nodes.into_iter().map(|node| dealer.deal_to(node, &share, &deal));
+        let dealings = nodes.into_iter().map(|node| self.deal_to(node, &share, &deal));
         let mut dealings = FuturesUnordered::from_iter(dealings);
         while dealings.next().await.is_some() && !deal.lock().is_done() {}
         drop(dealings);

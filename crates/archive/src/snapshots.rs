@@ -145,6 +145,12 @@ impl Snapshot {
     }
 }
 
+impl Made {
+    fn has_root_of(&self, header: &Header, cell_depth: usize) -> bool {
+        self.cells.len() == 1 << cell_depth && join(&self.cells).root() == header.post_root
+    }
+}
+
 fn what(layer: Layer) -> String {
     format!("the snapshot of batch {}", layer.batch())
 }

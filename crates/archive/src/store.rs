@@ -13,7 +13,7 @@ use crate::crew::Crew;
 use crate::error::{HistoryError, require, unless_missing};
 use crate::names::{COPIES, Name};
 use crate::pacing::{Pace, Paced};
-use crate::sharing::Dealer;
+use crate::sharing::{Dealer, Made, Work};
 use crate::spacing::Spacing;
 
 /// They bound memory. A read takes one turn, and one more for each [`BYTES_PER_TURN`].
@@ -176,6 +176,16 @@ impl HistoryStore {
         F: Future<Output = Result<T, HistoryError>>,
     {
         any_copy(first, |copy| read(Stored { store: self, name, copy })).await
+    }
+
+    /// Has keeper nodes do all of `work`, on a layer whose parts are of `part_depth`, if they can.
+    pub(crate) async fn deal(
+        &self,
+        work: Work,
+        header: &Header,
+        part_depth: usize,
+    ) -> Option<Made> {
+        self.dealer.as_ref()?.deal(work, header, part_depth.min(self.slicing.bits())).await
     }
 
     /// Whether any copy is there, sound or not.
