@@ -49,12 +49,16 @@ So refusing a false path with odds of 2⁻ᵇ takes b bits for each entry, besid
 | Check | Bytes an entry | Entries a bucket | Verdict |
 |---|---|---|---|
 | 32 bits | 40 | 9 | Too weak |
-| **80 bits** | 46 | 18 | The most that keeps a million changes a second on 4 cores. Slices go to the disk past about 310 million entries, where they did past 350. |
+| **80 bits** | 46 | 18 | The most that leaves it the open form's depth. Slices go to the disk past about 310 million entries, where they did past 350. |
 | 96 bits | 48 | 36 | Buckets of 36 took the open form 5.6 µs a change |
 | 128 bits | 52 | | Does not fit |
 | The old value hash in memory: exact | 68 | | Needs 22 GiB. `leaves = false` is exact, and as quick as before in 32 GiB. |
 | The old record from the disk: exact | 36 | | One read a change, which was the problem |
 | The old value hash from the feed: exact | 36 | 9 | Half as many bytes again to every blind auditor, and 16 more for each change in every feed server's cache. The store has none, so catching up would read the disk. It belongs with the light auditor's witnesses. |
+
+**The price is a level of the tree in 16 GiB.** Side by side on a busy Xeon, once each, with the command below but one thread and 200 batches: the blind form took 3,450 ns a change in 1,000 MiB, and 2,070 in 1,100,
+where it has its old depth. The open form took 3,790. So a blind auditor in 16 GiB now costs nearly what an open one does, and those held a million changes a second at full size. It has not been run there itself.
+The guess had been 2,800. The figures below are of the 32 bits.
 
 A sum over each slice of keyed hashes of its paths was no help either. It is exact only once every path has been read, which is at the merge, minutes after the cosignature.
 
