@@ -22,7 +22,8 @@ Each case ran once, on four cores of a busy machine. The new code was a debug bu
 † is from the earlier study, on eight cores. The last two rows are `bench/cluster/outages.sh`, each build with its own generator.
 
 - **The lone past check took twice as long.** The debug build may be why, or the smaller twigs. No release build was timed.
-- **20,000 checks a second with auditors 250 ms away is not settled.** The server refused none, but 6.7% of users gave up or lost their connection. Four shared cores could not carry that load even with no wait, at 570 / 5,368 ms.
+- **20,000 checks a second with auditors 250 ms away** first failed for want of cores: 6.7% of users gave up, and the debug build took 570 / 5,368 ms even with no wait.
+  A release build then refused none in two runs, at 213 / 523 and 208 / 552 ms, and one check of 240,000 lost its connection. `76499c28` refused 19.1%. The script could also pass falsely: a crowd that was forked during a `submit` kept its pipes open, and no batch closed.
 - **The rate of one server was neither profiled nor raised.** [The last profile](proof-speed.md) has 133,000 a second on eight cores. A proof now also asks whether its slice is in memory, which was not timed.
 
 ## Portfolios of the past
@@ -47,7 +48,19 @@ My first version sent a cell's answers before it gave back the cell's room. A re
 Each cell read the index and its own share of every block, and its slice of every batch that no block has yet. A proof that needs over half of a batch's cells now reads those in pages of 256 KiB, and remembers them. In a test of 32 cells, a snapshot, two blocks and 22 batches take at most 25 requests.
 
 **This does not help at full size.** There a portfolio needs 200 of 4,096 cells, which lie 640 KB apart even in a small block, so pages would be read for nothing. It still makes about two requests for each cell and layer, and takes about 9 CPU seconds. Both are by arithmetic.
-A second for any past portfolio needs smaller cells in the store, which is a change of its layout.
+
+At 4.8 million entries, three portfolios through the public port made 119 to 148 reads of a bucket each, counting the ledger node's own, where one used to make 5,600. Each read the whole snapshot of 200 MB, and took 2.9 to 4.1 s in a debug build on a busy machine.
+
+**A second and tens of requests are out of reach at full size,** by this arithmetic:
+
+| Option | Requests | Work | Cost |
+|---|--:|---|---|
+| Cells of depth 12, as now | 800 or more | 15 million entries hashed, and up to 3.8 GB read | |
+| Cells of depth 16 | 1,000 or more | 900,000 entries, and up to 240 MB | 23 more bytes for each change, for seven years, where the budget leaves 20 |
+| Deeper hashes for every 64th batch only | The same as now | The same as now: 32 batches change nearly every node of depth 19 | 5 more bytes |
+| A served pin | None | 200 reads of the disk | A copy on each server |
+
+A bucket gives one range for each request, and 200 tags lie in 200 places. So tens of requests means reading most of a snapshot. Only asking about fewer tags would help: the eight that an account holds cost a 25th.
 
 ## Knowing that a caller has left
 
@@ -95,9 +108,25 @@ The Python library and the TypeScript verifier fetch no proofs, so they have not
 | HAProxy | It reads the body, gives a request for the newest root 2 s, and tries the other. Three failed checks take the server out. | Other requests to it are cut, and the library asks again. |
 | nginx | It has no health checks, and cannot choose by the body. Every request gets 2 s at each server, and then 600 s. | An answer that takes over 2 s is begun three times, and comes 4 s late. |
 
+## Why proofs had a tail, and idle cores
+
+Both are from the records of earlier runs on separate machines. Neither was tried again with the cause removed.
+
+**On [a MinIO of four](runs/minio-of-four-on-machines.md), p99 was 0.6 to 1.6 s.** It has two causes.
+
+1. A look at the anchor waits for the slot that is being written, so a proof takes as long as the root beside it. In 89 of 120 seconds, proofs' p99 was within 30% of that second's slowest root, and the median ratio was 0.98 and 1.07.
+2. The generator has 2,000 connections, which is 100 ms of its load. When rounds took 375 ms it got 5,336 answers a second, and the rest queued in the generator. So roots of 0.8 s gave proofs of 2 s. A balancer with a small pool would do the same.
+
+The cure for the first is [a quicker write](minios-locks.md). Not waiting is unsafe, since [the slot may hold a closing marker](one-look-for-a-round.md#options).
+
+**Flat out, one server gave 55,000 a second with three cores idle.** That was a closed loop, at 60 / 300 ms a request, through tunnels on which the server resent 1,400 to 9,600 segments a second whenever it sent over 40 MB/s.
+Its event loops were waiting for requests, so the figure is the network's and not the server's.
+
+**At the usual load the median is the round.** With etcd paused a stale proof took 2 ms, and a fresh one 20. Two trips of 2.2 ms, a read of 7 and half of the 7 between looks make 15, before any wait for a round to begin.
+
 ## Next, in order
 
-1. Time the lone past check, the far auditors and `bench/cluster/proofs.sh` with release builds on a quiet machine. Then run the outages at full size, with a power cut of both servers and a lost site. None of this has been run there.
-2. Served pins, once the engine's layout is settled. They would also let the fallback reach past 100 roots.
-3. Smaller cells in the store, for a past portfolio in a second at full size.
-4. Statements for every account in one pass, and the Python and TypeScript auditors' speed.
+1. A start after a power cut of both servers, which [took 37 and 58 s](where-the-time-goes-3f7db251.md). Replay reads cold segments at random while 14 GB are read in order, and each slows the other. Answering `stale` meanwhile would break the promise that a server catches up first.
+2. Run a served pin, a lost site and one server flat out at full size on separate machines.
+3. Let a check fall back to a served pin once no cosigned root is among the latest 100.
+4. The Python and TypeScript auditors' speed.

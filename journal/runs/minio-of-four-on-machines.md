@@ -22,7 +22,7 @@ The runs are in order, each of 60 s, with 50,000 skewed and streamed changes eve
 - **What proofs cost a root was not told apart from noise.** The median was 87 and 91 ms with them, and 66 and 95 without. The worst tail was under proofs.
 - **The anchor is most of a root's time.** Seals were committed after 8 to 11 ms at p50, and the best write to the anchor took 32 to 37. It was the longest part of each run's six slowest roots.
   12 of 480 roots were late. With etcd, the full-size run took 24/58 ms.
-- **Proofs have a long tail,** whose cause was not found. The first run's worst seconds came with its late roots. The third's came in its first three seconds, with 111 tries that timed out and were answered on a retry.
+- **Proofs have a long tail,** whose cause [was found later](../crowds-and-outages.md#why-proofs-had-a-tail-and-idle-cores). The first run's worst seconds came with its late roots. The third's came in its first three seconds, with 111 tries that timed out and were answered on a retry.
   Hosts took 1.2 and 2.3 of the generator's 8 cores in those runs.
 - **Proofs add about 110 reads a second.** MinIO counted them, over the whole bucket, since no node has a metric for the anchor's reads.
 - **The leader handed over five times with no fault injected,** and the first run's late roots came among its three hand-overs. MinIO also refused 4.7 writes a second with a 4xx in that run, and almost none in the others. Neither was looked into.
