@@ -62,8 +62,23 @@ that is anchored, no halt, and that a leader needs no report to release what is 
 | 5 | 1 | 0 | An old disk and a marker | 24,824 | yes |
 | 3 | 1 | 2 | An old disk and a marker | 1,386,782 | no |
 
-The two tests of longer runs have been run only on the model before [its review](#what-building-it-showed), so **run them again.** They had up to 15 million states. With five nodes they covered an old disk, a fence, a change of
-voters, a succession, a restore and a new anchor. The last, with two old disks and an election, was stopped unfinished.
+The longer runs were repeated on the rules as they are after [the review](#what-building-it-showed). They used [a later model](one-round-for-a-root.md#the-model) with claims turned off, which has the same states, and more where machines are resumed.
+
+| Nodes | Batches | Elections | Besides | States |
+|--:|--:|--:|---|--:|
+| 3 | 2 | 2 | | 2,799,056 |
+| 3 | 1 | 1 | An old disk, a restart and two markers | 858,619 |
+| 3 | 1 | 1 | An old disk, a marker and two changes of voters | 3,691,562 |
+| 3 | 1 | 2 | An old disk, a marker and two new anchors | 6,511,175 |
+| 3 | 2 | 1 | Two restores or resumed machines | 17,528,567 |
+| 5 | 1 | 2 | | 6,862,095 |
+| 5 | 1 | 1 | A succession | 136,066 |
+| 5 | 1 | 1 | A change of voters | 2,867,625 |
+| 5 | 1 | 1 | An old disk and a marker | 4,700,055 |
+| 5 | 1 | 0 | Two old disks and two markers | 325,412 |
+| 5 | 2 | 0 | A restore or a resumed machine | 1,734,156 |
+
+**Three runs with five nodes are still due:** a fence, a new anchor, and two old disks with an election. The first two passed before the review, and the last has never been finished.
 
 None broke a promise. The fork of the first plan takes 23 steps, which is past any of these searches, so a test gives the kind of each step.
 
@@ -99,10 +114,14 @@ for committed seals. The simulator has all of those, and its scenarios in `early
 - **A node shows its newest header to the one whose log it copies,** and that one halts if it lacks the seal. That is wrong for a log which ends just before an early seal, so the header is then left out.
 - A slot has all of a seal only for a new batch. A rejection's reason is not in it, so rejections are not written early.
 
-## What is yet to be measured
+## What it gains
 
-**It has not been timed.** A trial of a like form took a root over three sites from 45.7 ms to 32.4, and the first trial below gained 0.8 ms on one machine. To time it, build the commit before
-"Write a batch's slot while its seal commits" and the one that mends it, and run `bench/cluster/anchor.sh` and `bench/cluster/three_sites.sh calm` on each in turn. Look at failover too: a new leader that missed the last commit now writes one more slot.
+Over three sites a root took [34.4, 33.2 and 35.1 ms](one-round-for-a-root.md#what-it-gains) at `ed6c38ba`. `76499c28` took 45.7 in an earlier trial, and was not run beside it.
+
+On one machine with a folder, `76499c28` and `ed6c38ba` ran in turn, with five nodes and 12 batches a run. From the seal's commit to the anchor took 1.4, 1.2 and 1.2 ms before, and 0.7, 0.4 and 0.4 now.
+But the seal came later, so roots took 8.0, 7.4 and 7.6 before, and 7.7, 8.2 and 7.8 now: **no gain there.** Its sync and the folder's now share one disk at one moment, which may be why. Other changes lie between those commits too.
+
+Failover has not been timed. A new leader that missed the last commit now writes one more slot.
 
 The code as it is has passed every scenario with two seeds, and 120 new seeds. Before the review's fix, 659 of 660 seeds passed. In the other, 9310002, the operator's command was interrupted after 30 s, as in [the known ones](runs/seeds.md).
 Thousands more are due. Random seeds rarely leave a seal with the leader alone: 5 of 300 did.
@@ -112,12 +131,7 @@ It stops there, short of the second header, which also takes the anchor's loss i
 
 ## The next step
 
-The close's own round trip is left: over three sites a trial that wrote the slot as soon as the leader had its result took 20.8 ms, against 32.4 for this step. It is not modelled yet. In order:
-
-1. Let a slot stand for all entries from the commit to the close, encrypted, in an etcd of its own. Rule 7 then appends those.
-2. Model a later leader that lacks the close. It must log it again, at no lower index, since tickets go by indexes. It cannot withdraw the result, since after a resumed machine that looks the same as a released batch.
-3. Model release without a seal. That gives up the invariant above, and so meets the first plan's fork with no old disk at all: a power cut just after a release, and then a lost anchor.
-   So a start must finish such a close and never cancel it, and only once the exchange has shown its header. The rollback check and freshness must then count closes with results.
+The close's own round trip is left. [Saving it](one-round-for-a-root.md) was modelled, built and timed, and stays out: the slot must then leave before a majority has the result.
 
 ## The first trial
 

@@ -48,10 +48,21 @@ These are a tag and its read, from a script that does as the product does, 200 t
 | After 0.8 | 18.1 | 15.1 | 31 | 80 | 2.6 |
 | After 0.6 | 17.9 | 15.1 | 29 | 124 | 2.7 |
 
+Then the product: `ed6c38ba` and the repeats in turn, as release builds on one machine of 32 cores with all four servers. Five ledger nodes took 110 batches of 5,000 changes, 200 ms apart, beside 2,000 proofs a second.
+The second build also had [claims](one-round-for-a-root.md), which do nothing with a bucket. No answer was wrong or stale, and the lead never moved.
+
+| Run | Before: root, p50 / p99 | Proof | Seconds stolen | With repeats: root | Proof | Seconds stolen |
+|---|---|---|--:|---|---|--:|
+| 1 | 25 / 193 | 10 / 86 | 1 | **26 / 60** | 10 / 44 | 2 |
+| 2 | 26 / 203 | 10 / 152 | 1 | No result | | 105 |
+| 3 | 33 / 514 | 13 / 269 | 75 | 59 / 176 | 18 / 153 | 232 |
+
+So the tail is about a third, and the median no better. One run printed nothing within its 50 s, set-up included, and left no log. **Why is not known.** The script's wait for its bucket had no limit, and is a suspect.
+
 ## The lead
 
 On [separate machines](runs/minio-of-four-on-machines.md), the leader handed over five times with no fault. It does so when a peer gets a slot first, after 500 ms. One sleep on a lock was enough for that, and a new leader is no better off.
-That fits the refused writes of that run, which would be the peers' tries. Its logs are gone, so this is by reading, and by a test in which one slow write moved the lead. It now takes two such slots in a row.
+That fits the refused writes of that run, which would be the peers' tries. Its logs are gone, so this is by reading, and was not reproduced. It now takes two such slots in a row.
 
 ## What was left
 

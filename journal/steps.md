@@ -130,3 +130,24 @@ which lets the others cover for one that wakes late.
 I meant to start every slice's reads before replaying any. With the segments dropped from the page cache before each batch, at 40M entries on four threads, that
 took 342, 456 and 344 ms a batch, against 267, 368 and 251 as it was. Each slice already asks for its 800 reads at once, which fills the disk's queue of 256 and
 gives 150,000 to 215,000 reads a second. Asking for more only blocks the threads that could be hashing. Replay is unchanged.
+
+## A whole batch, while it arrives
+
+At full size a whole batch took 54 ms, and the leader still computed for 14 ms after its close. That looked like no overlap at all, and a profile showed steps on about 1.7 cores of three, where the close had 2.3.
+So a switch gave steps more threads, or left all to the close. Three nodes of 8 cores had 20 million entries, and a link that took 13 ms over 50,000 uniform rows. Each cell is the median root of 10 batches, in ms.
+
+| Steps | Run 1 | Run 2, with 105 s stolen | Run 3, with 232 | A follower's work after the close |
+|---|--:|--:|--:|---|
+| None | 43.4 | 41.3 | 40.5 | 19.8, 17.1, 17.0 |
+| **A thread for 1,024 rows, as built** | 40.9 | 34.3 | 62.7 | 10.6, 10.1, 32.1 |
+| For 256 | 35.2 | 35.2 | 38.6 | 11.3, 9.8, 11.8 |
+| For 64 | 38.2 | 36.2 | 34.0 | 11.1, 9.7, 9.0 |
+
+**The overlap is there, and takes 7 to 9 ms off a follower's work.** More threads left that as it was, but for one run that its host held up, so nothing was changed. The roots are too noisy to rule out a gain of 2 or 3 ms.
+The likelier limit is that small steps cost up to twice as much for each row, since each rehashes the top of its slice. What is left to try:
+
+1. Have a step hash only the low levels, and leave the top to the close.
+2. At full size the middle follower had the close about 9 ms after the leader. Sending rows first to the two quickest of four might halve that. It gained nothing [with two followers](upload-overlap.md#what-was-tried).
+3. The exchange spends about 3 ms encoding before its first byte leaves. An open batch has no such wait.
+
+The answer and `seen` were read for waste too. They are a sync, two changes of thread and about 25 quick system calls, and were left.
