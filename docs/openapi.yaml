@@ -924,7 +924,12 @@ components:
           type: string
           enum: [overdraft, overflow, duplicate, bad_account, bad_asset, negative_balance, too_many_assets,
             too_many_rows, unreadable, saved_with_other_rows, saved_with_other_note, id_too_low, id_too_high,
-            not_after, after_rejected, fenced]
+            not_after, after_rejected, fenced, asset_not_allowed, too_much_in, too_much_out, too_much_owed, unbalanced]
+        asset: {type: string, description: The asset whose limit the batch breaks.}
+        amount: {type: string, description: "What the batch adds, removes or would leave owed, as a decimal."}
+        most: {type: string, description: The limit on that.}
+        change: {type: string, description: "How far the batch moves the asset's total, perhaps with a minus sign."}
+        flow: {type: string, description: The flow that it states.}
         row: {$ref: "#/components/schemas/Count", description: "The row at fault, from 0."}
         first_row: {$ref: "#/components/schemas/Count", description: The row that `row` repeats.}
         limit: {$ref: "#/components/schemas/Count"}

@@ -32,6 +32,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The anchor](anchor.md)
 - [The anchor in etcd](anchor-in-etcd.md)
 - [Writing the anchor while the seal commits](anchor-beside-the-seal.md)
+- [A root in one round trip](one-round-for-a-root.md)
+- [Why a tag sleeps on a MinIO of four](minios-locks.md)
 - [Telling an anchor from its copy](copied-anchors.md)
 - [Changing the members](members.md)
 - [Sites, and where the lead goes](sites.md)
@@ -48,6 +50,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Node storage](node-storage.md)
 - [The in-place engine](in-place-engine.md)
 - [Auditors keep leaves](leaves.md)
+- [A ledger with many assets](many-assets.md)
+- [What a change costs a ledger node and a proof server](written-bytes.md)
 - [Hashing at the processor's limit](hashing.md)
 - [Rehashing](rehashing.md)
 - [Restarting from a cache](restart-cache.md)
@@ -81,7 +85,10 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The one rule that deletes](retention-policy.md)
 - [Reading the past](reading-the-past.md)
 - [Pacing reads of the store](pacing.md)
+- [Serving a crowd at a pinned batch](served-pins.md)
+- [Packing a million changes a second](packing-a-million.md)
 - [Statements of an account](statements.md)
+- [Statements for every account](statements-for-all.md)
 - [Evidence that outlasts keys](lasting-evidence.md)
 - [The support desk](support-desk.md)
 - [Past proofs on the public port](past-proofs-in-public.md)
@@ -106,6 +113,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Seeing PostgreSQL's migrations](postgres-migrations.md)
 - [What the PostgreSQL trigger costs a trade](postgres-rate.md)
 - [The Kafka connector](kafka-connector.md)
+- [Limits on batches](limits.md)
 - [The exchange's client in Python](python-client.md)
 
 ## Operating
@@ -117,6 +125,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A key for each job, and one name for each auditor](separate-keys.md)
 - [A key for administration](admin-key.md)
 - [The control record](control-record.md)
+- [Keys that no operator copies](joining.md)
 - [A node's keys apart from its data](keys-and-data.md)
 - [Monitoring](monitoring.md)
 - [Tracing every batch](tracing.md)
@@ -148,6 +157,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The main job after the first changes, in turn with `76499c28`](runs/main-job-after-the-first-changes.md)
 - [Leaves and last batches, tested on real processes](runs/leaves-and-last-batches-tested.md)
 - [Kafka, the fallback and the admin key, tested on real processes](runs/kafka-fallback-and-keys-tested.md)
+- [The control record, tested on real processes](runs/control-record-tested.md)
 - [A first run from the manual alone](first-run.md)
 - [What a reading of the code found](review-findings.md)
 - [Readings since 0.3.0](readings/README.md)
@@ -163,7 +173,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Seven more runs with faults](runs/seven-more-fault-runs.md)
 - [The final check](runs/final-check.md)
 - [At full size, with the store](runs/full-size.md)
-- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md)
+- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md), and [at `3f7db251`](where-the-time-goes-3f7db251.md)
+- [The manual's figures up to `76499c28`](runs/figures-up-to-76499c28.md)
 - [A crash day and a crowd](runs/crash-day.md)
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
 - [What the fixes after 19374bec cost](runs/cost-of-the-correctness-fixes.md)

@@ -76,9 +76,8 @@ The ledger was on the same machine. Since batches are not pipelined, a far ledge
 
 ## Next
 
-1. Flows: an event cannot state one yet. A rejection by a limit ends the connector with the batch's offsets, and should wait for an approval of that very cut.
-2. Run it against Apache Kafka.
-3. Metrics: lag, held events and repeats.
+1. Run it against Apache Kafka.
+2. Metrics: lag, held events and repeats.
 
 ## What a tester found
 

@@ -33,10 +33,10 @@ A switch in the log would have spared that wait: new nodes write the old format 
 |---|---|---|---|---|
 | A note (built) | `Close.note` | `last_note` | `Anchored.note`, `note_before`, `carried_notes` | The trailer |
 | The slot beside the seal | The version alone | | An optional early seal | |
-| [The control record](control-record.md), with the limits | A command, with the record as its body | The record | The record once, and then its number, digest and slot | A document, kept for ever |
+| [The control record](control-record.md)'s limits (built) | A command, with them as its body | The limits | Only in the link. The record has a name of its own beside the anchor. | A document, kept for ever |
 | Pins and the retention | A command each | Those that no edition has yet | An effect each | The policy's edition cites the last |
-| Stated flows | A frame, like the note, and a field of the close | | Only in the link, since they are amounts | |
-| Approvals | A command, with the id and the rows' mark | Those of ids not yet passed | An effect | A document |
+| Stated flows (built) | A frame after the rows, since a head has only 64 KiB | | Nothing, since they are amounts | |
+| [Approvals](limits.md#approvals) (built) | A command, with the id and the rows' digest | Those of ids not yet passed | Only in the link | A document |
 | The early write's rows | | | Encrypted, beside `Anchored.note` | |
 
 One trap: a leader's first entry is empty, and has no version. A close that it inherits may be of version 3. So a log is closed to old leaders only once a versioned entry of the new leader is committed.

@@ -176,3 +176,23 @@ def test_an_undecided_call_says_so_and_is_saved_once(cluster: Cluster, leader: S
 
     eventually(is_saved)
     assert answers[-1]["batch"] == status["batch"] + 1
+
+
+def test_flows_reach_the_limits_through_any_node(cluster: Cluster, leader: Server) -> None:
+    def set_limits(rows: str) -> None:
+        rootbook("limits", "-c", cluster.path, "--set", "-", text=f"asset,balanced\n{rows}")
+
+    def send(id: int, flows: str) -> Call:
+        follower = cluster.member(follower_name(cluster))
+        headers = {"Content-Type": "text/csv", "rootbook-flows": flows}
+        return call(follower, "putFile", CREDIT, headers, id=id, after=after)
+
+    after = last_id(leader)
+    set_limits("BTC,yes\n")
+    try:
+        unbalanced = {"code": "unbalanced", "asset": "BTC", "change": "1", "flow": "-2"}
+        assert send(after + 7001, "BTC=-2").expect(422)["reason"] == unbalanced
+        send(after + 7002, "BTC:1").expect(400)
+        send(after + 7002, "BTC=1").expect(200)
+    finally:
+        set_limits("")

@@ -14,7 +14,29 @@ faults=(
   the_files_for_a_restore
   a_ledger_that_is_slow_to_answer
   a_raised_limit_of_rows
+  flows_in_their_own_batches
 )
+
+flows_in_their_own_batches() {
+  go_live
+  printf 'asset,balanced\n*,yes\n' | rootbook limits -c c --set - >/dev/null
+  local deposit="update balances set amount = amount + 2.5 where user_id = '2'"
+  local stated="insert into rootbook.flows (asset, flow) values ('usdt', 3), ('USDT', -0.5)"
+  start_job_on balances "$deposit; $stated"
+  close
+  close
+  echo 'commit;' >&3
+  exec 3>&-
+  sql "$deposit; $stated"
+  catch_up
+  sql "call rootbook.forget($(saved))"
+  [[ $(sql 'select count(*) from rootbook.flows') == 0 ]]
+  sql "$deposit"
+  close
+  follow_stops 'moves by "2.5", but its stated flow is "0"'
+  printf 'account,asset,change\n2,USDT,2.5\n' | rootbook approve -c c - --id "$(newest)" >/dev/null
+  catch_up
+}
 
 a_raised_limit_of_rows() {
   go_live

@@ -255,3 +255,21 @@ def test_a_refused_resend_does_not_stop_the_next_batch(books: Books, exchange: E
         leader_once_it_holds(books, 300)
         assert books.submit("2") == Rejected("saved_with_other_rows", {"batch": books.batch})
         assert isinstance(batch.close(), Saved)
+
+
+def test_flows_go_with_whole_and_open_batches(tmp_path: Path) -> None:
+    folder = init(tmp_path)
+    (tmp_path / "limits.csv").write_text("asset,balanced\n*,yes\n")
+    with closing(Cluster(folder)) as cluster, Exchange(folder) as exchange:
+        cluster.revive()
+        rootbook("limits", "-c", folder, "--set", tmp_path / "limits.csv")
+        rows = Changes([("kim", "NEW", "1.5")])
+        unbalanced = Rejected("unbalanced", {"asset": "NEW", "change": "1.5", "flow": "0"})
+        assert exchange.submit(rows, id=1, after=0) == unbalanced
+        rows.add_flow("new", 2)
+        rows.add_flow("NEW", "-0.5")
+        assert isinstance(exchange.submit(rows, id=1, after=0), Saved)
+        with exchange.open_batch(Changes(), id=2, after=1) as batch:
+            batch.rows.debit("kim", "NEW", 1)
+            batch.rows.add_flow("NEW", -1)
+            assert isinstance(batch.close(), Saved)

@@ -11,7 +11,7 @@ use rootbook_client::folder::{ClusterFolder, Platform};
 pub use rootbook_client::folder::{EXCHANGE, ISSUER, TERMS, Terms};
 use rootbook_client::submit::{Submitter, SubmitterSettings};
 use rootbook_protocol::Trust;
-use rootbook_rpc::{ADMIN, BACKUP, DESK, MONITOR, Roster, Transport};
+use rootbook_rpc::{ADMIN, APPROVER, BACKUP, DESK, MONITOR, Roster, Transport};
 use serde::Deserialize;
 
 use crate::addresses::is_this_machine;
@@ -24,7 +24,8 @@ pub const AUTHORITY_KEY: &str = "ca-key.pem";
 pub const OFFLINE: &str = "offline";
 
 /// The exchange's own folders, whose names no auditor may take.
-pub const RESERVED: [&str; 7] = [ADMIN, MONITOR, BACKUP, DESK, ISSUER, OFFLINE, EARLIER_TRUST];
+pub const RESERVED: [&str; 8] =
+    [ADMIN, APPROVER, MONITOR, BACKUP, DESK, ISSUER, OFFLINE, EARLIER_TRUST];
 
 /// A [`ClusterFolder`], with the commands that inspect the cluster.
 #[derive(Clone, Debug)]

@@ -61,7 +61,7 @@ impl Config {
         files::parse(&folder.file(folder::CONFIG), Self::parse)
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    pub fn parse(text: &str) -> Result<Self> {
         let mut config: Self = fields::from_toml(text)?;
         // `--settings` of 0.3.0 printed it for people to copy. It has nothing left to set.
         config.settings.remove("clock_doubt_ms");

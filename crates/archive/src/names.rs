@@ -95,6 +95,10 @@ pub enum Document {
     Trust,
     /// A file of `earlier-trust/`, by the last batch that it is for, if it says.
     EarlierTrust,
+    /// A control record, always under genesis, since it has a number of its own.
+    Control,
+    /// Of a batch that may pass the limits, by the newest batch when it was given.
+    Approval,
     /// By the newest batch when it was made.
     Coverage,
 }
@@ -138,6 +142,8 @@ impl Name {
             Self::Document(Document::Roster, ..) => "forever/rosters/",
             Self::Document(Document::Trust, ..) => "forever/trust/",
             Self::Document(Document::EarlierTrust, ..) => "forever/earlier-trust/",
+            Self::Document(Document::Control, ..) => "forever/control/",
+            Self::Document(Document::Approval, ..) => "forever/approvals/",
             Self::Document(Document::Coverage, ..) => "kept/cosigned/",
             Self::Trace(Traced::Headers(_)) => "forever/traces-of-headers/",
             Self::Trace(Traced::Document(kind, ..)) => match kind {
@@ -145,6 +151,8 @@ impl Name {
                 Document::Coverage => "kept/traces-of-cosigned/",
                 Document::Headers => "forever/traces-of-loose-headers/",
                 Document::Evidence => "forever/traces-of-evidence/",
+                Document::Control => "forever/traces-of-control/",
+                Document::Approval => "forever/traces-of-approvals/",
                 Document::Roster => "forever/traces-of-rosters/",
                 Document::Trust => "forever/traces-of-trust/",
                 Document::EarlierTrust => "forever/traces-of-earlier-trust/",
@@ -173,11 +181,24 @@ impl Name {
 
     /// One name in each folder that goes by batches.
     pub(crate) fn in_each_folder(batch: BatchNumber) -> impl Iterator<Item = Self> {
-        use Document::{Cosignatures, Coverage, EarlierTrust, Evidence, Headers, Roster, Trust};
+        use Document::{
+            Approval, Control, Cosignatures, Coverage, EarlierTrust, Evidence, Headers, Roster,
+            Trust,
+        };
         let blocks =
             [Level::Small, Level::Medium, Level::Large].map(|level| Layer::Block(level, batch));
         let snapshots = [Life::Interim, Life::Lasting].map(|life| Layer::Snapshot(life, batch));
-        let documents = [Cosignatures, Evidence, Headers, Roster, Trust, EarlierTrust, Coverage];
+        let documents = [
+            Cosignatures,
+            Evidence,
+            Headers,
+            Roster,
+            Trust,
+            EarlierTrust,
+            Control,
+            Approval,
+            Coverage,
+        ];
         let subjects =
             [Self::Batch(batch), Self::Fronts(batch), Self::Cells(batch), Self::Headers(batch)]
                 .into_iter()
@@ -281,6 +302,8 @@ mod tests {
             "forever/rosters/000441/004/005/DIGEST",
             "forever/trust/000441/004/005/DIGEST",
             "forever/earlier-trust/000441/004/005/DIGEST",
+            "forever/control/000441/004/005/DIGEST",
+            "forever/approvals/000441/004/005/DIGEST",
             "kept/cosigned/000441/004/005/DIGEST",
             "forever/traces-of-headers/000441/004/005",
             "kept/traces-of-cosignatures/000441/004/005/DIGEST",
@@ -289,6 +312,8 @@ mod tests {
             "forever/traces-of-rosters/000441/004/005/DIGEST",
             "forever/traces-of-trust/000441/004/005/DIGEST",
             "forever/traces-of-earlier-trust/000441/004/005/DIGEST",
+            "forever/traces-of-control/000441/004/005/DIGEST",
+            "forever/traces-of-approvals/000441/004/005/DIGEST",
             "kept/blocks/000441/004/005/part-008191",
             "forever/assets/00200",
             "forever/policy/000000/061/320",

@@ -524,7 +524,7 @@ impl Policy {
                 Document::Evidence | Document::Headers | Document::Roster | Document::Trust,
                 ..,
             )
-            | Name::Document(Document::EarlierTrust, ..)
+            | Name::Document(Document::EarlierTrust | Document::Control | Document::Approval, ..)
             | Name::Headers(_)
             | Name::Policy(_)
             | Name::Assets(_) => BatchNumber::GENESIS,

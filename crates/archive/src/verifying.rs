@@ -227,9 +227,9 @@ impl Pass<'_> {
                 self.read_listed(&[Name::Headers(batches.start)], batches).await
             }
             Chapter::Files => {
-                use Document::{EarlierTrust, Evidence, Roster, Trust};
+                use Document::{Approval, Control, EarlierTrust, Evidence, Roster, Trust};
                 let all = BatchNumber::GENESIS..BatchNumber(u64::MAX);
-                let kinds = [Roster, Trust, EarlierTrust, Evidence];
+                let kinds = [Roster, Trust, EarlierTrust, Control, Approval, Evidence];
                 let samples = kinds.map(|kind| Name::Document(kind, all.start, Digest::ZERO));
                 self.read_listed(&samples, &all).await
             }

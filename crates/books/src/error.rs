@@ -216,6 +216,12 @@ pub enum Cause {
     UnnamedCell,
     #[error("the file is larger than {most_mib} MiB")]
     LargeTable { most_mib: usize },
+    #[error("a limit has no sign, even `most_out`")]
+    NegativeLimit,
+    #[error("`balanced` must be yes or no")]
+    NotYesOrNo,
+    #[error("an earlier line has this asset too")]
+    RepeatedAsset,
 }
 
 /// What a spare column may be.

@@ -1,8 +1,8 @@
-//! Flows read alike however they were saved, or their fault is named.
+//! Flows and limits read alike however they were saved, or their fault is named.
 
 use std::io::Cursor;
 
-use rootbook_books::{Input, read_flows, read_json_flows};
+use rootbook_books::{Input, read_flows, read_json_flows, read_limits};
 
 fn input(text: &str) -> Input {
     Input::from_stream(Cursor::new(text.to_owned()))
@@ -45,5 +45,28 @@ fn a_fault_in_flows_is_named_with_its_line_and_with_no_flag() {
     }
     for message in [r#"{"BTC": 1.5}"#, r#""BTC=1""#, r#"[{"asset": "BTC"}]"#] {
         assert!(read_json_flows(message).unwrap_err().to_string().contains("as a string"));
+    }
+}
+
+#[test]
+fn limits_read_alike_or_their_fault_is_named() {
+    let header = "asset,most_in,most_out,most_owed,balanced\n";
+    let clean = read_limits(input(&format!("{header}BTC,1000.5,0,,yes\n*,,,,\n"))).unwrap();
+    let btc = clean.of(&"BTC".parse().unwrap()).unwrap();
+    let shown = [btc.most_in, btc.most_out, btc.most_owed].map(|it| it.map(|it| it.to_string()));
+    assert_eq!((shown, btc.balanced), ([Some("1000.5".into()), Some("0".into()), None], true));
+    assert_eq!(clean.others, Some(Default::default()));
+    let saved = "Asset;Balanced;Most out;Most in\r\n*;No\r\nbtc;TRUE;0;1.000,5";
+    assert_eq!(read_limits(input(saved)).unwrap(), clean);
+    assert!(read_limits(input(header)).unwrap().is_empty());
+    for (rows, message) in [
+        ("BTC,1\nbtc,2", "line 3: an earlier line"),
+        ("*\n*", "line 3: an earlier line"),
+        ("BTC,,-1", "line 2: a limit has no sign"),
+        ("BTC,1,000,5,7", "line 2: `balanced` must"),
+        ("BTC,none", "line 2: the amount is not"),
+    ] {
+        let said = read_limits(input(&format!("{header}{rows}"))).unwrap_err().to_string();
+        assert!(said.starts_with(message), "{rows}: {said}");
     }
 }

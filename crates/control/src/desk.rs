@@ -79,7 +79,7 @@ impl Desk {
 impl Control {
     /// Writes `desk/` with a new key and admits that, unless there is a desk.
     pub async fn add_desk(&self) -> Result<()> {
-        let _alone = self.lock_if_up_to_date()?;
+        let _alone = self.begin_checked_change()?;
         let is_current = match self.newest_section()? {
             // `upgrade --ahead` names the store while the old servers still run.
             Some(section) if section.is_upgraded() => {
@@ -94,17 +94,17 @@ impl Control {
         );
         let roster = self.roster()?;
         self.require_free_for_keys(DESK, &roster)?;
-        self.publish(&self.with_jobs(&roster, &[DESK])?, &self.trust()?)
+        self.publish(&self.with_jobs(&roster, &[DESK])?, &self.trust()?).await
     }
 
     /// Shuts the desk out. It is safe to repeat while `desk/` has the old key.
-    pub fn remove_desk(&self, was_stolen: bool) -> Result<()> {
-        let _alone = self.lock()?;
+    pub async fn remove_desk(&self, was_stolen: bool) -> Result<()> {
+        let _alone = self.begin_change()?;
         let old = self.roster()?;
         let desk = old.named(DESK).cloned().or_else(|| self.former_member(DESK));
         let desk = desk.filter(Member::is_desk).context("there is no support desk")?;
         let keys = Vec::from_iter([desk.key].into_iter().chain(old.second_key(DESK)));
         let trust = self.trust_without_delegates(if was_stolen { &keys } else { &[] })?;
-        self.publish(&old.without_keys(&keys), &trust)
+        self.publish(&old.without_keys(&keys), &trust).await
     }
 }

@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use rootbook_admin::Way;
 use rootbook_archive::{Command, Policy};
 use rootbook_io::Retry;
-use rootbook_rpc::{Role, Route, Transport};
+use rootbook_ledger::order_for;
+use rootbook_rpc::{ADMIN, HistoryOrder, Role, Route, Transport};
 use tokio::time::Instant;
 
 use crate::Control;
@@ -21,8 +22,27 @@ impl Control {
     /// Takes a keep, a hold or a release, and gives the policy that results.
     pub async fn change_policy(&self, command: &Command) -> Result<Policy> {
         let transport = self.admin_transport()?;
-        let seen = self.history_by(Way::ThroughNodes)?.current().await?.edition;
-        have_confirmed(&transport, seen, command).await
+        let kept = self.history_by(Way::ThroughNodes)?.current().await?;
+        if let Some(order) = order_for(command, &kept.policy) {
+            self.record_order(order).await?;
+        }
+        have_confirmed(&transport, kept.edition, command).await
+    }
+
+    /// While everybody signs as `admin`, a record would say nothing of who asked, so none is made.
+    async fn record_order(&self, order: HistoryOrder) -> Result<()> {
+        // A pin that no record has would leave an earlier order to unpin in force.
+        self.catch_up().await?;
+        if self.signers()?.0.iter().all(|signer| signer.name == ADMIN) {
+            return Ok(());
+        }
+        let change = async |it: &Self| {
+            let _alone = it.begin_change()?;
+            let mut draft = it.draft(&it.roster()?, &it.trust()?)?;
+            draft.record.order = Some(order);
+            it.enact(draft).await
+        };
+        self.change(change).await.map(drop)
     }
 }
 

@@ -10,19 +10,22 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
 use rootbook_client::folder::ClusterFolder;
+use rootbook_client::submit::{Rows, RowsBuilder};
 use rootbook_exchange::{Exchange, Kind, LastNote, OpenBatch, Outcome, Position, Reason, Row};
 use rootbook_protocol::Root;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
-use crate::cutting::{Cut, Cutter, Room, Settings, Skips, Stop, Summary, Unrelated};
+use crate::cutting::{
+    Cut, Cutter, Limited, PERIOD, Room, Settings, Skip, Skips, Stop, Summary, Unrelated,
+};
 use crate::shared::{Ended, Shared};
 use crate::start::{Start, how_to_start, last_cut};
 use crate::topic::Topic;
 
-/// How often a batch closes, even with no events, so that a standby can tell that all is well.
-const PERIOD: Duration = Duration::from_millis(500);
+/// How often a batch that breaks a limit is sent again, to see whether it has been approved.
+const APPROVAL_PERIOD: Duration = Duration::from_secs(1);
 /// A standby takes over once no connector has saved a batch for this long.
 const TAKEOVER: Duration = Duration::from_millis(2500);
 const WATCH_PERIOD: Duration = Duration::from_millis(200);
@@ -30,6 +33,8 @@ const WATCH_PERIOD: Duration = Duration::from_millis(200);
 const SILENCE: Duration = Duration::from_millis(1500);
 /// How long anything may be awaited before that is said.
 const WORTH_TELLING: Duration = Duration::from_secs(5);
+
+const WERE_CHECKED: &str = "an event's rows were checked as they were read";
 
 pub struct Connector {
     pub cluster: ClusterFolder,
@@ -42,15 +47,24 @@ pub struct Connector {
     pub most_held: Duration,
 }
 
-pub struct Saved {
-    pub id: u64,
-    pub batch: u64,
-    pub root: Root,
+pub enum Decided {
+    Saved {
+        id: u64,
+        batch: u64,
+        root: Root,
+    },
+    /// It breaks a limit, and no later batch is made until it passes. The `rows` may be one `event`'s.
+    Limited {
+        id: u64,
+        reason: Reason,
+        event: Option<Skip>,
+        rows: Rows,
+    },
 }
 
 impl Connector {
     /// It waits out any outage of the ledger or the brokers, and ends only if somebody must act.
-    pub async fn run(self, mut tell: impl FnMut(Saved)) -> Result<Infallible> {
+    pub async fn run(self, mut tell: impl FnMut(Decided)) -> Result<Infallible> {
         let exchange = Exchange::waiting(self.cluster.clone())?;
         loop {
             let Err(ended) = self.run_from_last_cut(&exchange, &mut tell).await;
@@ -69,7 +83,7 @@ impl Connector {
     async fn run_from_last_cut(
         &self,
         exchange: &Exchange,
-        tell: &mut impl FnMut(Saved),
+        tell: &mut impl FnMut(Decided),
     ) -> Result<Infallible, Ended> {
         let reader = self.topic.open().await?;
         let position = position(exchange).await;
@@ -93,7 +107,8 @@ impl Connector {
             let shared = shared.clone();
             async move { reader.feed(&shared).await }
         }));
-        let maker = Maker { connector: self, exchange, shared: &shared, writer, position };
+        let maker =
+            Maker { connector: self, exchange, shared: &shared, writer, position, told: None };
         tokio::select! {
             ended = reading => ended.context("the topic's reader failed")?,
             ended = maker.run(tell) => ended,
@@ -135,17 +150,18 @@ struct Maker<'a> {
     writer: u32,
     /// As the ledger last told it.
     position: Position,
+    /// The id and the rows of the last batch that was told of as limited.
+    told: Option<(u64, [u8; 32])>,
 }
 
 impl Maker<'_> {
-    async fn run(mut self, tell: &mut impl FnMut(Saved)) -> Result<Infallible, Ended> {
+    async fn run(mut self, tell: &mut impl FnMut(Decided)) -> Result<Infallible, Ended> {
         loop {
             self.stand_by().await?;
             let mut last_id = self.position.last_id.0;
             let mut closes_at = Instant::now();
-            while let Some(saved) = self.make_batch(last_id, &mut closes_at).await? {
-                last_id = saved.id;
-                tell(saved);
+            while let Some(id) = self.make_batch(last_id, &mut closes_at, tell).await? {
+                last_id = id;
                 self.shared.cutter.lock().check_holds()?;
             }
             let position = position(self.exchange).await;
@@ -212,17 +228,19 @@ impl Maker<'_> {
         Ok(())
     }
 
-    /// `None` if the ledger must be asked where it is: another batch may have the id.
+    /// Gives the id that it has saved. `None` if the ledger must be asked where it is: another batch may have the id.
     async fn make_batch(
-        &self,
+        &mut self,
         after: u64,
         closes_at: &mut Instant,
-    ) -> Result<Option<Saved>, Ended> {
+        tell: &mut impl FnMut(Decided),
+    ) -> Result<Option<u64>, Ended> {
         let id = after.checked_add(1).context("no id is left")?;
         let most_rows = from_the_ledger(self.exchange, self.exchange.max_rows()).await? as usize;
-        let open = || self.exchange.open_batch(id, Some(after), Kind::Changes);
+        let exchange = self.exchange;
+        let open = || exchange.open_batch(id, Some(after), Kind::Changes);
         let mut batch = open();
-        let room = loop {
+        let mut room = loop {
             let room = self.shared.cutter.lock().take(most_rows, |row| push(&mut batch, row))?;
             if room == Room::Full || Instant::now() >= *closes_at {
                 break room;
@@ -258,12 +276,26 @@ impl Maker<'_> {
                 sleep(PERIOD).await;
                 return Ok(None);
             }
+            if let Outcome::Rejected(reason) = outcome
+                && reason.limited_asset().is_some()
+            {
+                let limited = self.shared.cutter.lock().limited(reason);
+                match limited {
+                    // What was taken out is a backlog, on which a batch for each period would never gain.
+                    Limited::Narrowed => (room, *closes_at) = (Room::Full, Instant::now()),
+                    Limited::Awaits { event } => self.await_approval(id, reason, event, tell).await,
+                }
+                batch = refilled(&self.shared.cutter.lock());
+                continue;
+            }
             let mut cutter = self.shared.cutter.lock();
             match outcome {
                 Outcome::Saved { batch, root } => {
                     let summary = cutter.saved(cut, room);
                     report(&summary, &cutter);
-                    return Ok(Some(Saved { id, batch, root }));
+                    drop(cutter);
+                    tell(Decided::Saved { id, batch, root });
+                    return Ok(Some(id));
                 }
                 Outcome::Rejected(Reason::Overdraft { .. }) => cutter.overdrawn(&shortfalls.take()),
                 Outcome::Rejected(reason) if !is_about_another_writer(&reason) => {
@@ -278,6 +310,22 @@ impl Maker<'_> {
         }
     }
 
+    async fn await_approval(
+        &mut self,
+        id: u64,
+        reason: Reason,
+        event: Option<Skip>,
+        tell: &mut impl FnMut(Decided),
+    ) {
+        let mut rows = RowsBuilder::new(Kind::Changes);
+        self.shared.cutter.lock().rows().for_each(|row| rows.push(row).expect(WERE_CHECKED));
+        let rows = rows.finish();
+        if self.told.replace((id, rows.digest())) != self.told {
+            tell(Decided::Limited { id, reason, event, rows });
+        }
+        sleep(APPROVAL_PERIOD).await;
+    }
+
     /// A batch of old events is the books as of their time, which questions about the past go by.
     fn backlog_time(&self) -> Option<SystemTime> {
         let time_ms =
@@ -288,7 +336,7 @@ impl Maker<'_> {
 }
 
 fn push(batch: &mut OpenBatch, row: Row) {
-    batch.push(row).expect("an event's rows were checked as they were read");
+    batch.push(row).expect(WERE_CHECKED);
 }
 
 fn is_about_another_writer(reason: &Reason) -> bool {

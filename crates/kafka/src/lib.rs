@@ -16,7 +16,7 @@ mod shared;
 mod start;
 mod topic;
 
-pub use connector::{Connector, Saved};
-pub use cutting::{Cut, Places, Skips};
+pub use connector::{Connector, Decided};
+pub use cutting::{Cut, Places, Skip, Skips};
 pub use start::Start;
 pub use topic::{Remaker, Topic};

@@ -8,8 +8,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use rootbook_exchange::{Amount, Row, Shortfall, Sign};
-use rootbook_kafka::cutting::{Cut, Cutter, Event, Record, Room, Settings, Skips, Stop};
+use rootbook_exchange::{Amount, Reason, Row, Shortfall, Sign};
+use rootbook_kafka::cutting::{Cut, Cutter, Event, Limited, Record, Room, Settings, Skips, Stop};
 use serde_json::json;
 
 const UNIT: u128 = 10u128.pow(18);
@@ -36,11 +36,16 @@ struct Ledger {
     rejections: usize,
     /// How often the answer to an overdraft is that of a retry, which has no shortfalls.
     lost_answers: f64,
+    /// Of BTC, unless the batch is `approved`.
+    most_in: Option<i128>,
+    most_owed: Option<i128>,
+    approved: Option<(usize, Vec<Change>)>,
 }
 
 enum Answer {
     Saved,
     Overdraft(Vec<Shortfall>),
+    Limited(Reason),
     Taken,
 }
 
@@ -68,6 +73,24 @@ impl Ledger {
             }
             return Answer::Overdraft(shortfalls);
         }
+        let owed = |books: &BTreeMap<Entry, i128>| -> i128 {
+            books.iter().filter(|((_, asset), _)| asset == "BTC").map(|(_, it)| it).sum()
+        };
+        let (before, after) = (owed(&self.books), owed(&books));
+        let asset = "BTC".parse().unwrap();
+        let units = |coins: i128| Amount(coins as u128 * UNIT);
+        if after > before && self.approved != Some((self.notes.len(), rows.clone())) {
+            if let Some(most) = self.most_in.filter(|most| after - before > *most).map(units) {
+                let amount = units(after - before).into();
+                return Answer::Limited(Reason::TooMuchIn { asset, amount, most });
+            } else if let Some(most) = self.most_owed.filter(|most| after > *most).map(units) {
+                return Answer::Limited(Reason::TooMuchOwed {
+                    asset,
+                    amount: units(after).into(),
+                    most,
+                });
+            }
+        }
         self.books = books;
         self.notes.push(note.to_vec());
         self.batches.push(rows);
@@ -94,6 +117,8 @@ struct World {
     settings: Settings,
     most_rows: usize,
     now: Duration,
+    /// The events of each batch that has waited for an approval, which it got at once.
+    waited: Vec<Vec<String>>,
 }
 
 impl World {
@@ -107,6 +132,7 @@ impl World {
             settings: Settings { writer: 1, remembered: 1000, most_held_batches: 50, skipped },
             most_rows,
             now: Duration::ZERO,
+            waited: Vec::new(),
         }
     }
 
@@ -168,13 +194,19 @@ impl World {
                 it.after += 1;
                 return Ok(true);
             }
-            Answer::Overdraft(shortfalls) => {
-                it.cutter.overdrawn(&shortfalls);
-                it.sent = it.cutter.rows().map(change).collect();
-                it.closed = Some(it.cutter.cut()?.0);
+            Answer::Overdraft(shortfalls) => it.cutter.overdrawn(&shortfalls),
+            Answer::Limited(reason) => {
+                if let Limited::Awaits { .. } = it.cutter.limited(reason) {
+                    let rows = Vec::from_iter(it.cutter.rows().map(change));
+                    let traces = rows.iter().filter(|((_, asset), _)| asset == TRACE);
+                    self.waited.push(traces.map(|((id, _), _)| id.clone()).collect());
+                    self.ledger.approved = Some((it.after, rows));
+                }
             }
-            Answer::Taken => self.adopt(it)?,
+            Answer::Taken => return self.adopt(it).map(|()| false),
         }
+        it.sent = it.cutter.rows().map(change).collect();
+        it.closed = Some(it.cutter.cut()?.0);
         Ok(false)
     }
 
@@ -260,6 +292,9 @@ fn run(seed: u64) -> Result<World, Stop> {
     let most_rows = *[60, 1000].choose(&mut rng).unwrap();
     let mut world = World::new(seed, topic, most_rows);
     world.ledger.lost_answers = *[0.0, 0.2].choose(&mut rng).unwrap();
+    world.ledger.most_in = *[None, None, Some(80)].choose(&mut rng).unwrap();
+    world.ledger.most_owed = *[None, None, Some(200)].choose(&mut rng).unwrap();
+    let has_limits = world.ledger.most_in.or(world.ledger.most_owed).is_some();
     let whole = std::mem::replace(&mut world.ends, vec![0; world.topic.len()]);
     // Some partitions are far behind the others.
     let paces = Vec::from_iter(whole.iter().map(|_| rng.random_range(0.1..1.0)));
@@ -283,7 +318,7 @@ fn run(seed: u64) -> Result<World, Stop> {
     world.ends = whole;
     connectors.shuffle(&mut rng);
     let [it, _] = &mut connectors;
-    for _ in 0..30 {
+    for _ in 0..if has_limits { 120 } else { 30 } {
         world.batch(it)?;
     }
     assert_eq!(world.ledger.books, books);
@@ -470,6 +505,45 @@ fn a_long_chain_behind_one_missing_credit_holds_up_no_other_event_and_its_head_i
     let stop = (0..60).find_map(|_| world.batch(&mut it).err()).unwrap().to_string();
     assert!(stop.starts_with("partition 1, offset 0: "), "{stop}");
     assert_eq!(world.applied(), ["deposit", "e19", "own"]);
+}
+
+#[test]
+fn only_what_breaks_a_limit_waits_for_an_approval_and_a_backlog_is_cut_as_it_came() {
+    let events = [
+        (0, "a", 6),
+        (600, "b", 6),
+        (1200, "large", 11),
+        (1210, "c", 1),
+        (2000, "d", 6),
+        (2100, "e", 6),
+        (3000, "f", -1),
+        (3000, "g", 4),
+        (3000, "last straw", 2),
+    ];
+    let events = events.map(|(time_ms, id, amount)| (time_ms, event(id, &[("kim", amount)])));
+    let mut world = World::new(0, vec![partition(events)], 100);
+    (world.ledger.most_in, world.ledger.most_owed) = (Some(10), Some(40));
+    let mut it = world.start().unwrap();
+    (0..9).for_each(|_| world.batch(&mut it).unwrap());
+    assert_eq!(world.waited, [&["large"][..], &["d", "e"], &["last straw"]]);
+    assert_eq!(world.applied().len(), 9);
+    world.check_remaking();
+}
+
+#[test]
+fn a_held_event_that_breaks_a_limit_goes_alone_once_its_credit_is_saved() {
+    let early = partition([(1, event("early", &[("kim", -1), ("lee", 50)]))]);
+    let others = (0..9).map(|n| (2 + n, event(&n.to_string(), &[("kim", 1)])));
+    let mut world = World::new(0, vec![early, partition(others)], 100);
+    world.ledger.most_in = Some(10);
+    let mut it = world.start().unwrap();
+    for end in 0..4 {
+        world.ends[1] = end;
+        world.batch(&mut it).unwrap();
+    }
+    assert_eq!(world.waited, [["early"]]);
+    assert_eq!(world.applied(), ["0", "1", "2", "early"]);
+    world.check_remaking();
 }
 
 #[test]

@@ -54,6 +54,7 @@ pub use run::{Error, run, run_on};
 pub use settings::Settings;
 pub use split::{run_worker, run_worker_on};
 pub use status::{LACKS_SIGNING_KEY, Status};
+pub use storing::orders::order_for;
 pub use succession::{NewLog, SuccessionOrder};
 
 #[cfg(feature = "fuzzing")]

@@ -16,7 +16,7 @@ use rootbook_submit::api::MIN_TERM_HEADER;
 use crate::commit::reports;
 use crate::delegates;
 use crate::leader::passing::{self, Passing};
-use crate::leader::{fence_dating, files, requests};
+use crate::leader::{approvals, batch_rules, fence_dating, files, requests};
 use crate::node::Node;
 use crate::rollback;
 use crate::split::serve_blinder;
@@ -132,6 +132,15 @@ impl Routes {
             Route::MaxRows => {
                 admit_exchange().await?;
                 requests::raise_max_rows(node, read_json(request, MAX_JSON_BYTES).await?).await
+            }
+            Route::Approve => {
+                admit_exchange().await?;
+                let approval = read_json(request, MAX_JSON_BYTES).await?;
+                approvals::approve(node, &self.store, &caller, approval).await
+            }
+            Route::LogRules => {
+                admit_exchange().await?;
+                batch_rules::answer(node).await
             }
             Route::RemoveLedgerNode => {
                 remove(node, read_json(request, MAX_JSON_BYTES).await?).await

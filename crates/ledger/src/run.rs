@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use crate::anchor::{Anchor, KnownAnchor, keeper};
 use crate::commit::{checkpoints, driver, slow_archive};
 use crate::halt::Halt;
-use crate::leader::fence_dating;
+use crate::leader::{batch_rules, fence_dating};
 use crate::node::{Keys, Node, PublishedBatches};
 use crate::offline::restore::require_unmixed;
 use crate::rollback::{self, Memory};
@@ -263,6 +263,7 @@ async fn commit_until_halted(
         never = rollback::rollback_check(&node, &store) => match never {},
         never = node.clocks.watch() => match never {},
         never = fence_dating::copy_dates(&node) => match never {},
+        never = batch_rules::follow(&node) => match never {},
         never = node.history.mend() => match never {},
     }
 }

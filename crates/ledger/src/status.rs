@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rootbook_books::without_amounts;
 use rootbook_protocol::{BatchNumber, PublicKey};
 use rootbook_raft::{MemberState, Phase, Term};
 use rootbook_rpc::{NodeStatus, Role, State};
@@ -128,7 +129,7 @@ pub fn status(node: &Node) -> Status {
         // It keeps up on its peers' signatures, but could not stand in for them.
         State::Ready
             if let Some(key) = view.as_ref().map(|view| view.newest.header.next_key)
-                && node.keys.signing.iter().all(|held| held.public() != key) =>
+                && !node.keys.public().contains(&key) =>
         {
             (State::Stale, Some(LACKS_SIGNING_KEY.into()))
         }
@@ -157,7 +158,9 @@ pub fn status(node: &Node) -> Status {
             stored_id: store.newest.map(|(_, id)| id),
             leader,
             detail,
-            rejected: stop.or(rejected.map(|(id, why)| format!("id {id} was rejected: {why}"))),
+            rejected: stop
+                .or(rejected
+                    .map(|(id, why)| without_amounts(&format!("id {id} was rejected: {why}")))),
             largest_batch: node
                 .settings
                 .workers
@@ -170,7 +173,7 @@ pub fn status(node: &Node) -> Status {
         stored_earlier: store.presumed,
         queue_lacks_inodes: store.lacks_inodes,
         store_trouble: store.hindrance(),
-        signing_keys: node.keys.signing.iter().map(|key| key.public()).collect(),
+        signing_keys: node.keys.public(),
         witnessed,
         doubted_term: node.witnesses.doubted_term(),
         awaited: node.witnesses.awaited().0,

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use rootbook_archive::{History, HistoryError, Kept, Name, Unpacked};
 use rootbook_feed::Batch;
 use rootbook_io::{Lane, drive};
-use rootbook_protocol::{BatchNumber, SignedHeader, SigningKey};
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_raft::{Basis, Marker, Succession};
 use rootbook_rpc::Refusal;
 use serde::{Deserialize, Serialize};
@@ -58,11 +58,16 @@ impl SuccessionOrder {
                 marker: Marker { term: marker.epoch, entry: Seal::early_entry(&marker) },
             },
             Some(NewLog { newest, max_rows, edition }) => {
-                let signing_keys =
-                    &Vec::from_iter(node.keys.signing.iter().map(SigningKey::public));
+                let signing_keys = &node.keys.public();
                 // `restore` takes this way only if the anchor knows all, and so has the note.
-                let inherited =
-                    Inherited { newest: &newest.header, max_rows, signing_keys, stored_note: None };
+                let record = node.transport.record_sync().newest();
+                let inherited = Inherited {
+                    newest: &newest.header,
+                    max_rows,
+                    signing_keys,
+                    stored_note: None,
+                    record: record.as_ref(),
+                };
                 let checkpoint = first_checkpoint(inherited, edition, &marker);
                 let checkpoint = checkpoint.map_err(Refusal::bad_request)?;
                 archive_up_to(node, store, newest).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rootbook_admin::config::Public;
 use rootbook_client::folder::Platform;
-use rootbook_client::folder::polling::on_change;
+use rootbook_client::folder::polling::{contents, on_change, on_change_of};
 use rootbook_io::Metrics;
 use rootbook_protocol::Trust;
 use rootbook_rpc::Exposure;
@@ -15,15 +15,21 @@ use crate::folder::{self, Folder};
 use crate::{files, x509};
 
 pub async fn trust(platform: Arc<dyn Platform>, folder: Folder, trust: watch::Sender<Arc<Trust>>) {
-    on_change(platform, [folder::TRUST, folder::ROSTER].map(|name| folder.file(name)), move || {
-        let (old, new) = (trust.borrow().clone(), folder.trust()?);
-        ensure!(new.ledger == old.ledger, "{} is for another ledger", folder::TRUST);
-        if new != *old {
-            tracing::info!(auditors = new.auditors.len(), "the trust file has changed");
-            trust.send_replace(Arc::new(new));
-        }
-        Ok(())
-    })
+    let files = [folder::TRUST, folder::ROSTER].map(|name| folder.file(name));
+    let records = folder.records();
+    on_change_of(
+        platform,
+        move || (contents(&files), records.numbers().ok()),
+        move || {
+            let (old, new) = (trust.borrow().clone(), folder.trust()?);
+            ensure!(new.ledger == old.ledger, "{} is for another ledger", folder::TRUST);
+            if new != *old {
+                tracing::info!(auditors = new.auditors.len(), "the trust file has changed");
+                trust.send_replace(Arc::new(new));
+            }
+            Ok(())
+        },
+    )
     .await;
 }
 

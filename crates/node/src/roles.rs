@@ -24,8 +24,9 @@ use toml::{Table, Value};
 use crate::after_sync::{AfterSync, StoreSync};
 use crate::backup_age::show_backup_age;
 use crate::folder::{self, Folder};
+use crate::keys::KeyKeeper;
 use crate::settings::from_settings;
-use crate::{editions, files, reserves};
+use crate::{editions, files, records, reserves};
 
 /// With this in its environment, a node takes settings that keep fewer than the latest 100 roots,
 /// so a test sees a batch leave the window after a few batches, not hundreds. It is off by default
@@ -109,7 +110,7 @@ impl Prepared {
                 settings.workers = newest.iter().map(|worker| worker.name.clone()).collect();
                 let (secret, signing) =
                     (folder.secret_of(folder.trust()?.ledger)?, folder.signing_keys()?);
-                Self::Ledger(rootbook_ledger::Keys { secret, signing }, store()?, settings)
+                Self::Ledger(rootbook_ledger::Keys::new(secret, signing), store()?, settings)
             }
             (Role::Prover, Some(public), _) => {
                 let mut settings: rootbook_follower::prover::Settings = settings(folder, config)?;
@@ -191,6 +192,15 @@ impl Prepared {
             let fetching = fetch_owed_segments(platform, (&host, &transport), history, memory_mib);
             shutdown.run_until_cancelled(fetching)
         };
+        let key_keeper = |ledger| KeyKeeper {
+            platform: platform.clone(),
+            folder: folder.clone(),
+            transport: transport.clone(),
+            ledger,
+        };
+        if !matches!(self, Self::Ledger(..) | Self::Auditor(..)) {
+            tokio::spawn(key_keeper(None).run());
+        }
         match self {
             Self::Ledger(keys, section, settings) => {
                 let anchor = open(&section, host.workers.clone())?.anchor(section.anchor_id())?;
@@ -207,6 +217,18 @@ impl Prepared {
                     (host.clone(), store.1.clone()),
                     transport.clone(),
                     trust.clone(),
+                ));
+                let anchored = open(&section, platform.workers(1)?)?;
+                let anchored = anchored.records(section.anchor_id().generation)?;
+                tokio::spawn(
+                    key_keeper(Some((keys.clone(), anchored.clone(), section.anchor_id().nonce)))
+                        .run(),
+                );
+                tokio::spawn(records::keep(
+                    folder.records(),
+                    anchored,
+                    store.1.clone(),
+                    transport.clone(),
                 ));
                 let Some(()) = fetch(Some(store.1.clone()), &settings).await.transpose()? else {
                     return Ok(());

@@ -90,7 +90,7 @@ impl NewLedger<'_> {
                 return Ok(true);
             }
             // If an old copy was put over `exchange/`, these are the only keys that followers know.
-            cluster.require_up_to_date(&roster, &cluster.trust()?)?;
+            cluster.require_unrecorded_folder_current(&roster, &cluster.trust()?)?;
         }
         discard(&keys.path).map(|()| false)
     }
@@ -99,7 +99,7 @@ impl NewLedger<'_> {
     /// old node can then reach no follower, and this exchange can ask it to sign nothing. Every run
     /// does so afresh, since a ledger may have run on the keys of the one before. Any `survivors` keep
     /// theirs, and the other nodes then leave the roster.
-    pub fn shut_out_old_ledger(
+    pub async fn shut_out_old_ledger(
         &self,
         newest: &Header,
         is_resumed: bool,
@@ -107,7 +107,7 @@ impl NewLedger<'_> {
     ) -> Result<NewKeys> {
         let cluster = self.cluster;
         let old = cluster.roster()?;
-        cluster.require_up_to_date(&old, &cluster.trust()?)?;
+        cluster.require_unrecorded_folder_current(&old, &cluster.trust()?)?;
         let keys = self.work.keys().made()?;
         self.work.keep_replaced(&cluster.folder(EXCHANGE).credentials()?, &old)?;
         // A resumed run has asked nobody yet, so its newest batch may be far from the last. That
@@ -131,7 +131,7 @@ impl NewLedger<'_> {
             }
         }
         let roster = old.with_members(members)?;
-        cluster.publish_for_new_log(&roster, &cluster.trust()?, last_batch_ms)?;
+        cluster.publish_for_new_log(&roster, last_batch_ms).await?;
         Ok(NewKeys { of_nodes })
     }
 
@@ -149,9 +149,8 @@ impl NewLedger<'_> {
 
     /// Pushes the new roster with the exchange's old keys, the only ones that a follower knows.
     pub async fn tell_followers(&self) -> Result<()> {
-        let edition = self.cluster.folder(EXCHANGE).signed_roster()?;
         for transport in self.work.former_transports(self.cluster)? {
-            push(&transport, &edition).await;
+            push(&transport, &self.cluster.folder(EXCHANGE)).await?;
         }
         Ok(())
     }
@@ -211,7 +210,9 @@ impl NewLedger<'_> {
         let Start { marker, reach, .. } = &start;
         let signing_keys =
             &Vec::from_iter(cluster.signing_keys()?.values().map(SigningKey::public));
+        let record = cluster.records().newest()?;
         let inherited = Inherited {
+            record: record.as_ref(),
             newest: &newest,
             max_rows,
             signing_keys,
@@ -321,8 +322,9 @@ impl NewLedger<'_> {
     }
 
     fn admit(&self, member: &Member, key: &NodeKey, folder: &Folder) -> Result<()> {
-        folder.write_trust(&self.cluster.trust()?)?;
-        folder.write_roster(&self.cluster.folder(EXCHANGE).signed_roster()?)?;
+        let records = self.cluster.records();
+        let newest = records.newest()?.context("the restore's control record is missing")?;
+        folder.give_records(&records, &newest, member.role)?;
         folder.write_credentials(&self.cluster.credentials_for(member, key)?)
     }
 }

@@ -104,6 +104,11 @@ impl Recovery {
             // Only now can no ledger node, however far out of reach, confirm a batch or a pin.
             old.copy_history(store.history()?, may_be_ahead, false).await?;
         }
+        if marker.is_some()
+            && let Err(error) = self.take_anchored_records().await
+        {
+            tracing::warn!("the old anchor's control records are not taken: {error:#}");
+        }
         let marker = old.name_successor(successor, &places, marker).await?;
         let generation = section.anchor_id().generation;
         if copies {
@@ -112,6 +117,8 @@ impl Recovery {
         reached!("anchor: the old one is given up, and there is no next yet");
         let past = marker.as_ref().map_or(Past::Unknown, Past::Closed);
         let next = store.found_anchor(Generation(generation.0 + 1), past).await?;
+        // Until a ledger node runs, nothing else keeps an old copy of the folder from taking their numbers.
+        store.records(next.anchor_id().generation)?.patient().refill(&self.records()).await?;
         self.name_everywhere(next.based_at(&base)?)
     }
 

@@ -103,9 +103,11 @@ impl Recovery {
     pub async fn restore(&self, mut restoring: Restoring) -> Result<Restored> {
         self.require_authority()?;
         self.catch_up().await?;
-        let _alone = self.lock()?;
         // With no patience, so that a wrong endpoint is refused at once.
         last_slot(&self.anchor()?).await?;
+        self.take_anchored_records().await?;
+        let _alone = self.begin_change()?;
+        self.require_signer()?;
         let is_absent = restoring.absent.remove(STORE);
         let has_store = stored_rosters::is_store_there(self, is_absent, restoring.patience).await?;
         if has_store {
@@ -253,7 +255,7 @@ impl Restore<'_> {
             self.require_no_leader(&last).await?;
         }
         reached!("restore: about to change the keys");
-        let keys = new.shut_out_old_ledger(chain.newest().header(), is_resumed, survivors)?;
+        let keys = new.shut_out_old_ledger(chain.newest().header(), is_resumed, survivors).await?;
         new.tell_followers().await?;
         let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
         let marker = match survivors {
@@ -348,7 +350,7 @@ impl Restore<'_> {
     ) -> Result<CaughtUp> {
         // The old ledger's last uploads may have landed since.
         chain.read_on().await?;
-        let mut witnesses = self.hear_everyone(round, chain.newest().batch(), anchored).await?;
+        let mut witnesses = self.hear_everyone(chain.newest().batch(), anchored).await?;
         witnesses.numbers.push(("the store".to_owned(), chain.last_listed().await?));
         let logs = self.salvage(disks, chain, &mut witnesses).await?;
         let (batch, who) = witnesses.furthest().unwrap_or_default();
@@ -488,18 +490,11 @@ impl Restore<'_> {
 
     async fn hear_everyone(
         &self,
-        round: Round,
         newest: BatchNumber,
         anchored: AnchoredBatches,
     ) -> Result<Witnesses> {
         let began = Instant::now();
         let mut retry = Retry::every(RETRY_PAUSE).within(self.restoring.patience);
-        let advice = match round {
-            Round::Final => {
-                "Copy the new roster.toml to relays and proof servers of 0.3.0 while this waits, with a longer --timeout, since each run makes another. Start what is down"
-            }
-            Round::Trial => "Start what is down",
-        };
         loop {
             let mut witnesses = self.gather(newest).await?;
             let is_worth_waiting = !witnesses.awaited.is_nobody();
@@ -524,10 +519,9 @@ impl Restore<'_> {
             reached!("restore: waits for witnesses");
             ensure!(
                 is_worth_waiting && retry.again().await,
-                "{}. Any of them may have held a later header. {advice}, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer. If none of them has a later header, add --absent {}{}",
+                "{}. Any of them may have held a later header. Start what is down, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer. If none of them has a later header, add --absent {}",
                 witnesses.awaited,
-                Vec::from_iter(witnesses.awaited.0.keys().cloned()).join(","),
-                self.cluster.authority_advice()?
+                Vec::from_iter(witnesses.awaited.0.keys().cloned()).join(",")
             );
         }
     }

@@ -62,7 +62,8 @@ pub use rootbook_store::LeafSettings;
 pub use segments::{oldest_segment, segment_name};
 pub use settings::{Hashing, Settings};
 pub use stage::{
-    Hurry, Part, PartitionedRows, Partitioner, RowKeys, RowsDigest, StageError, Staged, Tagger,
+    Hurry, Owing, Part, PartitionedRows, Partitioner, RowKeys, RowsDigest, StageError, Staged,
+    Tagger,
 };
 pub use totals::StoredRecord;
 

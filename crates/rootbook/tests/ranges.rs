@@ -45,7 +45,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
     let run = Run::start(&cluster, load(6)).await.unwrap();
     for slices in ["32-47", "48-63"] {
         let at = format!("127.0.0.1:{}", ports::own_ports());
-        let (name, _) = cluster.add_prover(&at, slices.parse().ok(), false).unwrap();
+        let (name, _) = cluster.add_prover(&at, slices.parse().ok(), false).await.unwrap();
         nodes.restart(&name).unwrap();
         let (_, server) = cluster.proof_servers().unwrap().pop().unwrap();
         let ready = async {
@@ -69,7 +69,7 @@ async fn a_range_is_added_and_a_machine_is_lost_under_load() {
         }
     };
     tokio::time::timeout(PATIENCE, spare).await.expect("the new servers copy the pins");
-    cluster.remove_prover("prover-2").unwrap();
+    cluster.remove_prover("prover-2").await.unwrap();
     for name in routers {
         std::fs::write(path.join(name).join("roster.toml"), &roster).unwrap();
     }

@@ -18,9 +18,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::SignedRecord;
 use crate::body::{ReadError, next_chunk, read_whole};
 use crate::connection::UPGRADE_PROTOCOL;
 use crate::pool::{Connection, Pool};
+use crate::record_sync::MAX_RECORDS_BYTES;
 use crate::revocable::Revocable;
 use crate::traces::clock_in;
 use crate::{Body, Peer, Refusal, reply};
@@ -298,6 +300,17 @@ impl Peer {
         }
         reply.bytes(REFUSAL_LIMIT_BYTES).await?;
         Ok(began.elapsed())
+    }
+
+    /// A page of them. Only their signatures are checked, and not whose those are.
+    pub async fn records_from(
+        &self,
+        first: u64,
+        patience: Duration,
+    ) -> Result<Vec<SignedRecord>, CallError> {
+        let call = self.get(&format!("{}?from={first}", Route::Records.path())).timeout(patience);
+        let page = call.bytes(MAX_RECORDS_BYTES).await?;
+        serde_json::from_slice(&page).map_err(|error| CallError::Malformed(error.to_string()))
     }
 
     /// What it gives is not checked.

@@ -5,7 +5,7 @@
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519, PublicKeyData, SignatureAlgorithm,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::PrivatePkcs8KeyDer;
@@ -114,16 +114,25 @@ impl Authority {
         hosts: &[String],
         key: &NodeKey,
     ) -> Result<Credentials, CredentialError> {
+        Ok(Credentials {
+            authority_pem: self.certificate_pem(),
+            certificate_pem: self.certify(name, hosts, key.public())?,
+            key_pem: key.to_pem(),
+        })
+    }
+
+    /// The certificate alone, in PEM, for a key whose private half is elsewhere.
+    pub fn certify(
+        &self,
+        name: &str,
+        hosts: &[String],
+        key: [u8; 32],
+    ) -> Result<String, CredentialError> {
         let mut params = member_params(name, hosts)?;
         params.use_authority_key_identifier_extension = true;
         let issuer = Issuer::new(self.params(), self.key.pair());
-        let certificate =
-            params.signed_by(&key.pair(), &issuer).map_err(CredentialError::of("the name"))?;
-        Ok(Credentials {
-            authority_pem: self.certificate_pem(),
-            certificate_pem: certificate.pem(),
-            key_pem: key.to_pem(),
-        })
+        let certificate = params.signed_by(&PublicHalf(key), &issuer);
+        Ok(certificate.map_err(CredentialError::of("the name"))?.pem())
     }
 
     fn params(&self) -> CertificateParams {
@@ -133,6 +142,18 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         params
+    }
+}
+
+struct PublicHalf([u8; 32]);
+
+impl PublicKeyData for PublicHalf {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &PKCS_ED25519
     }
 }
 

@@ -25,10 +25,12 @@
 //! ```
 
 mod backlog;
+mod batch_rules;
 mod body;
 mod call;
 mod certificates;
 mod connection;
+mod control_record;
 mod guarded;
 mod hang_up;
 mod idle;
@@ -37,6 +39,7 @@ pub mod newest;
 mod peer;
 mod pool;
 mod public;
+mod record_sync;
 mod refusal;
 pub mod reply;
 mod request;
@@ -54,16 +57,21 @@ mod users;
 mod version;
 mod vitals;
 
+pub use batch_rules::BatchRules;
 pub use body::Body;
 pub use call::{Call, CallError, Reply};
 pub use certificates::{Authority, CredentialError, Credentials, NodeKey};
 pub use connection::{Limits, upgrade};
+pub use control_record::{
+    ControlRecord, ControlRefusal, HistoryOrder, SignedRecord, Signer, UnreadableRecord, Weakening,
+};
 pub use http::{Method, StatusCode, header};
 pub use peer::Peer;
 pub use public::{Exposure, PublicCertificate, PublicServer};
+pub use record_sync::{Asked, Counter, RECORD_PAGE_BYTES, RecordSync};
 pub use refusal::Refusal;
 pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
-pub use roster::{ADMIN, BACKUP, DESK, MONITOR, Member, Part, Role, Roster, RosterError};
+pub use roster::{ADMIN, APPROVER, BACKUP, DESK, MONITOR, Member, Part, Role, Roster, RosterError};
 pub use roster_sync::{MAX_ROSTER_BYTES, RosterOffer, RosterSync};
 pub use routes::{Params, PortKind, Route};
 pub use server::{Caller, Server};

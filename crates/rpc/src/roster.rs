@@ -6,11 +6,12 @@ use std::fmt;
 use rootbook_protocol::SliceRange;
 use serde::{Deserialize, Serialize};
 
-/// The monitor, the backup, the support desk and the administrator are in the roster with the role `exchange`, because
-/// auditors of 0.3.0 refuse a role that they do not know. These names are what limits them.
+/// The monitor, the backup, the support desk, the approver and the administrator are in the roster with the role
+/// `exchange`, because auditors of 0.3.0 refuse a role that they do not know. These names are what limits them.
 pub const MONITOR: &str = "monitor";
 pub const BACKUP: &str = "backup";
 pub const DESK: &str = "desk";
+pub const APPROVER: &str = "approver";
 pub const ADMIN: &str = "admin";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -96,9 +97,10 @@ impl Member {
         self.role == Role::Exchange && self.name == DESK
     }
 
-    /// Whether this is one of the exchange's keys that can change nothing.
+    /// Whether this is one of the exchange's keys that can save nothing.
     pub fn only_reads(&self) -> bool {
-        self.role == Role::Exchange && [MONITOR, BACKUP, DESK].contains(&self.name.as_str())
+        self.role == Role::Exchange
+            && [MONITOR, BACKUP, DESK, APPROVER].contains(&self.name.as_str())
     }
 
     /// `None` means all of them.

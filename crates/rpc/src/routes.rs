@@ -9,12 +9,12 @@ use std::fmt::{self, Display, Write};
 use http::Method;
 
 use crate::refusal::Refusal;
-use crate::roster::{ADMIN, BACKUP, DESK, MONITOR, Member, Role, Roster};
+use crate::roster::{ADMIN, APPROVER, BACKUP, DESK, MONITOR, Member, Role, Roster};
 
 /// A set of the kinds of caller in [`CALLER_NAMES`], one bit each.
 type Callers = u16;
 
-const CALLER_NAMES: [&str; 11] = [
+const CALLER_NAMES: [&str; 12] = [
     "ledger",
     "worker",
     "relay",
@@ -26,6 +26,7 @@ const CALLER_NAMES: [&str; 11] = [
     BACKUP,
     DESK,
     ADMIN,
+    APPROVER,
 ];
 const LEDGER: Callers = 1;
 const WORKER: Callers = 1 << 1;
@@ -38,6 +39,7 @@ const MONITOR_KEY: Callers = 1 << 7;
 const BACKUP_KEY: Callers = 1 << 8;
 const DESK_KEY: Callers = 1 << 9;
 const ADMIN_KEY: Callers = 1 << 10;
+const APPROVER_KEY: Callers = 1 << 11;
 
 const AUDITORS: Callers = OPEN_AUDITOR | BLIND_AUDITOR;
 const FEED_SERVERS: Callers = LEDGER | RELAY;
@@ -113,6 +115,8 @@ routes! {
     LastNote: GET "/v1/note" => EXCHANGE;
     /// Tells the leader why the exchange sends no batch
     Stopped: POST "/v1/stopped" => EXCHANGE;
+    /// Lets one batch pass the limits, from the leader
+    Approve: POST "/v1/approvals" => APPROVER_KEY;
     /// Hands over to another signing key
     SigningKey: POST "/v1/signing-key" => ADMIN_KEY;
     /// Raises the most rows in a batch
@@ -133,11 +137,27 @@ routes! {
     /// When recent batches reached each stage on the node
     Trace: GET "/v1/trace" => EXCHANGE | MONITOR_KEY;
     /// The node's state and newest batch
-    Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY | DESK_KEY | ADMIN_KEY;
+    Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY | DESK_KEY | ADMIN_KEY | APPROVER_KEY;
     /// The signed roster, if it is later than the caller's
     Roster: GET "/v1/roster" => ROLES | MONITOR_KEY | BACKUP_KEY;
     /// Offers a signed roster
     OfferRoster: POST "/v1/roster" => ROLES;
+    /// Control records, from a number on. Auditors get them without the limits
+    Records: GET "/v1/control" => ROLES | MONITOR_KEY | BACKUP_KEY;
+    /// Offers signed control records
+    OfferRecords: POST "/v1/control" => EXCHANGE;
+    /// Has a ledger node claim a signed control record's number in the anchor
+    ProposeRecord: POST "/v1/control-proposal" => EXCHANGE;
+    /// Has a server make its next TLS key, and gives the public half
+    NextKey: POST "/v1/keys/next" => ADMIN_KEY;
+    /// Gives a server the certificate of its next key, which it then uses
+    Certificate: POST "/v1/keys/certificate" => ADMIN_KEY;
+    /// Gives a ledger node the next signing key, which the one in force has signed for
+    NextSigningKey: POST "/v1/keys/signing" => ADMIN_KEY;
+    /// Redeems a one-time token at a ledger node. It is for a machine that is no member yet
+    Join: POST "/v1/join" => 0;
+    /// Has the leader log the limits of its newest control record
+    LogRules: POST "/v1/control-logging" => EXCHANGE;
 
     /// The newest header and its slice table
     Head: GET "/v1/head" => FEED_READERS | DESK_KEY;
@@ -316,7 +336,7 @@ impl Route {
                 ))),
                 false => Ok(()),
             },
-            MONITOR_KEY | BACKUP_KEY | DESK_KEY | ADMIN_KEY => {
+            MONITOR_KEY | BACKUP_KEY | DESK_KEY | ADMIN_KEY | APPROVER_KEY => {
                 Err(Refusal::forbidden(format!("the {}'s key may not do this", caller.name)))
             }
             _ => Err(Refusal::forbidden(format!("the role {} may not do this", caller.role))),
@@ -353,6 +373,7 @@ fn kind_of(caller: &Member) -> Callers {
         (Role::Exchange, BACKUP) => BACKUP_KEY,
         (Role::Exchange, DESK) => DESK_KEY,
         (Role::Exchange, ADMIN) => ADMIN_KEY,
+        (Role::Exchange, APPROVER) => APPROVER_KEY,
         (Role::Exchange, _) => EXCHANGE,
     }
 }
@@ -384,7 +405,8 @@ fn describe(callers: Callers) -> String {
     };
     match CALLER_NAMES.len() - callers.count_ones() as usize {
         0 => "all".into(),
-        1..=3 => format!("all but {}", names(!callers)),
+        _ if callers == 0 => "no member".into(),
+        1..=4 => format!("all but {}", names(!callers)),
         _ => names(callers),
     }
 }

@@ -30,6 +30,7 @@ const IDLE_TIMEOUT_MS: u64 = 30_000;
 const FEW_CONNECTIONS: usize = 8;
 /// How many callers that the roster lacks may be offering one. Any more are refused unheard.
 const STRANGERS_AT_ONCE: usize = 4;
+const MAX_KEY_REQUEST_BYTES: usize = 16 << 10;
 const STRANGER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A bound port, from [`Transport::listen`].
@@ -148,12 +149,16 @@ where
 
     /// This node's folder may have been put back to before the caller joined. So a roster is taken
     /// from anybody, as it counts only by its signature. The answer is a refusal all the same.
+    /// Only a token gets a stranger anything else.
     async fn hear_stranger(&self, stream: impl Stream + 'static) {
         let handler = async |request: Request| {
-            if let Ok((Route::OfferRoster, _)) = Route::find(request.method(), request.uri().path())
-            {
-                let _not_for_a_stranger_to_know =
-                    self.transport.roster_sync().answer(request).await;
+            match Route::find(request.method(), request.uri().path()) {
+                Ok((Route::OfferRoster, _)) => {
+                    let _not_for_a_stranger_to_know =
+                        self.transport.roster_sync().answer(request).await;
+                }
+                Ok((Route::Join, _)) => return self.answer_about_keys(Route::Join, request).await,
+                _ => {}
             }
             let mut response = self.counted(not_listed()).into_response();
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
@@ -172,12 +177,23 @@ where
             Route::Roster | Route::OfferRoster => {
                 self.transport.roster_sync().answer(request).await
             }
+            Route::Records | Route::OfferRecords | Route::ProposeRecord => {
+                self.transport.record_sync().answer(route, caller.role, request).await
+            }
+            Route::NextKey | Route::Certificate | Route::NextSigningKey => {
+                self.answer_about_keys(route, request).await
+            }
             Route::Health => Ok(traces::with_clock(tracer, vitals.answer(Probe::Health).await?)),
             Route::Trace => traces::answer(tracer, &request),
             Route::Readiness => vitals.answer(Probe::Readiness).await,
             Route::Metrics => vitals.answer(Probe::Metrics).await,
             _ => (self.handler)(caller.clone(), request).await,
         }
+    }
+
+    async fn answer_about_keys(&self, route: Route, request: Request) -> Result<Response, Refusal> {
+        let body = crate::read_body(request, MAX_KEY_REQUEST_BYTES).await?;
+        self.transport.key_requests().ask((route, body)).await
     }
 
     fn counted(&self, refusal: Refusal) -> Refusal {

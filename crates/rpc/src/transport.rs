@@ -14,7 +14,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::guarded::Guarded;
 use crate::pool::Pool;
+use crate::{Counter, RecordSync, Response, Route};
 use crate::{CredentialError, Credentials, Member, NodeKey, Role, Roster, RosterSync, Vitals, tls};
+use bytes::Bytes;
 
 /// rustls asks its socket for 4 KiB at a time, which would be 600 system calls a batch.
 const READ_AHEAD_BYTES: usize = 128 * 1024;
@@ -24,6 +26,7 @@ const WRITE_AHEAD_BYTES: usize = 256 * 1024;
 #[derive(Clone)]
 pub struct Transport {
     shared: Arc<Shared>,
+    pins_keys: bool,
     listen_address: Option<Arc<str>>,
 }
 
@@ -37,6 +40,8 @@ struct Shared {
     pools: Mutex<BTreeMap<String, Arc<Pool>>>,
     vitals: Vitals,
     roster_sync: RosterSync,
+    record_sync: RecordSync,
+    key_requests: Counter<(Route, Bytes), Response>,
 }
 
 #[derive(Clone)]
@@ -102,8 +107,10 @@ impl Transport {
             pools: Mutex::default(),
             vitals: Vitals::default(),
             roster_sync: RosterSync::default(),
+            record_sync: RecordSync::default(),
+            key_requests: Counter::default(),
         };
-        Self { shared: Arc::new(shared), listen_address: None }
+        Self { shared: Arc::new(shared), listen_address: None, pins_keys: true }
     }
 
     fn with_key(self, key: NodeKey) -> Self {
@@ -119,6 +126,12 @@ impl Transport {
     /// The same member, with a roster and connections of its own.
     pub fn with_roster(&self, roster: Roster) -> Self {
         Self::new(self.network().clone(), self.name(), self.security(), roster)
+    }
+
+    /// The same member, to whom any server with a certificate from the authority will do, even one that is
+    /// shut out. It is only for fetching what is signed, once every key in the roster has been changed.
+    pub fn by_authority_alone(&self) -> Self {
+        Self { pins_keys: false, ..self.with_roster((*self.roster()).clone()) }
     }
 
     /// Makes [`listen`](Self::listen) bind `address`, where that is not the one that others dial.
@@ -145,6 +158,15 @@ impl Transport {
 
     pub fn roster_sync(&self) -> &RosterSync {
         &self.shared.roster_sync
+    }
+
+    pub fn record_sync(&self) -> &RecordSync {
+        &self.shared.record_sync
+    }
+
+    /// The calls about this member's own keys, each with its body, for whoever keeps its folder.
+    pub fn key_requests(&self) -> &Counter<(Route, Bytes), Response> {
+        &self.shared.key_requests
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -231,6 +253,8 @@ impl Transport {
         let holder = |key: Option<[u8; 32]>| {
             let holder = key.and_then(|key| self.roster().admit(&key));
             let holder = holder.filter(|holder| holder.name == name);
+            let holder =
+                holder.or_else(|| self.roster().named(name).filter(|_| !self.pins_keys).cloned());
             let stranger = "the server's key is not the one in the roster";
             holder.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, stranger))
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use rootbook_protocol::{BatchId, BatchNumber, PublicKey, Root, SignedHeader};
+use rootbook_protocol::{BatchId, BatchNumber, Digest, PublicKey, Root, SignedHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::frames::SubmitName;
@@ -116,6 +116,25 @@ pub struct OutcomeQuery {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeyChange {
+    pub key: PublicKey,
+}
+
+/// Lets the batch with this id and these rows pass the limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Approval {
+    pub id: BatchId,
+    /// Their [digest](crate::approval_digest).
+    pub rows: Digest,
+}
+
+/// An approval, as the store keeps it for ever.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptApproval {
+    pub id: BatchId,
+    /// The rows' digest, hashed with the ledger's secret so that no account can be guessed from it.
+    pub mark: Digest,
+    pub time_ms: u64,
+    pub by: String,
     pub key: PublicKey,
 }
 

@@ -8,6 +8,7 @@ pub mod api;
 mod chunk;
 mod flows;
 pub mod frames;
+mod limits;
 mod note;
 mod packed;
 mod plain;
@@ -19,6 +20,7 @@ mod shortfall;
 
 pub use chunk::{ChunkBuilder, ChunkTable, Encoding, PlainChunk, RowsChunk};
 pub use flows::{BadFlows, Flow, Flows};
+pub use limits::{AssetLimits, BatchLimits, approval_digest};
 pub use note::{LastNote, Note, NoteTooLong, SavedNote};
 pub use reason::Reason;
 pub use row::{Kind, Malformed, Row, Sign};

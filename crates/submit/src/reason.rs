@@ -1,8 +1,14 @@
 //! Why the ledger rejects a batch.
 
+use rootbook_protocol::{Amount, Asset, Total};
 use serde::{Deserialize, Serialize};
 
-/// Why a batch was rejected. Rows count from 0, and no reason repeats an account or an amount.
+use crate::Flow;
+
+const WAY_ON: &str = "mend the batch, or have `rootbook approve` let it pass";
+
+/// Why a batch was rejected. Rows count from 0, and no reason repeats an account. Only a limit's has
+/// amounts, which are in quotes so that a status can leave them out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(tag = "code", rename_all = "snake_case")]
 pub enum Reason {
@@ -44,9 +50,33 @@ pub enum Reason {
     Fenced,
     #[error("the ledger's disk is full; submit it again once there is room")]
     DiskFull,
+    #[error("limit: {asset} is not among the assets that the limits list; {WAY_ON}")]
+    AssetNotAllowed { row: u32, asset: Asset },
+    #[error(r#"limit: the batch adds "{amount}" {asset}, and the most is "{most}"; {WAY_ON}"#)]
+    TooMuchIn { asset: Asset, amount: Total, most: Amount },
+    #[error(r#"limit: the batch removes "{amount}" {asset}, and the most is "{most}"; {WAY_ON}"#)]
+    TooMuchOut { asset: Asset, amount: Total, most: Amount },
+    #[error(r#"limit: "{amount}" {asset} would be owed, and the most is "{most}"; {WAY_ON}"#)]
+    TooMuchOwed { asset: Asset, amount: Total, most: Amount },
+    #[error(
+        r#"limit: the total of {asset} moves by "{change}", but its stated flow is "{flow}"; {WAY_ON}"#
+    )]
+    Unbalanced { asset: Asset, change: Flow, flow: Flow },
 }
 
 impl Reason {
+    /// The asset whose limit the batch breaks, if that is the reason. An approval lets it pass.
+    pub fn limited_asset(&self) -> Option<Asset> {
+        match *self {
+            Self::AssetNotAllowed { asset, .. }
+            | Self::TooMuchIn { asset, .. }
+            | Self::TooMuchOut { asset, .. }
+            | Self::TooMuchOwed { asset, .. }
+            | Self::Unbalanced { asset, .. } => Some(asset),
+            _ => None,
+        }
+    }
+
     /// The row at fault, if one is.
     pub fn row(&self) -> Option<u32> {
         match *self {
@@ -56,6 +86,7 @@ impl Reason {
             | Self::BadAccount { row }
             | Self::BadAsset { row }
             | Self::NegativeBalance { row }
+            | Self::AssetNotAllowed { row, .. }
             | Self::TooManyAssets { row, .. } => Some(row),
             _ => None,
         }

@@ -19,7 +19,7 @@ pub struct Shortfall {
 pub struct BadRows {
     /// About the first row that breaks any rule.
     #[serde(flatten)]
-    pub first: Reason,
+    pub first: Box<Reason>,
     #[serde(default)]
     pub shortfalls: Vec<Shortfall>,
 }
@@ -31,7 +31,7 @@ impl BadRows {
     /// The first shortfalls of all the parts, in the order of their rows. `None` with no parts.
     pub fn join(parts: impl IntoIterator<Item = Self>) -> Option<Self> {
         let mut joined = parts.into_iter().reduce(|mut joined, part| {
-            joined.first = std::cmp::min_by_key(joined.first, part.first, Reason::row);
+            joined.first = std::cmp::min_by_key(joined.first, part.first, |it| it.row());
             joined.shortfalls.extend(part.shortfalls);
             joined
         })?;
@@ -43,6 +43,6 @@ impl BadRows {
 
 impl From<Reason> for BadRows {
     fn from(first: Reason) -> Self {
-        Self { first, shortfalls: Vec::new() }
+        Self { first: first.into(), shortfalls: Vec::new() }
     }
 }

@@ -51,6 +51,8 @@ pub struct Notebook {
     pub revoking: Option<String>,
     /// A ledger node that has yet to be restarted onto its new workers.
     pub splitting: Option<String>,
+    /// A node whose move was not confirmed, and its new address.
+    pub moving: Option<(String, String)>,
     /// A feed server whose removal was begun, and must be finished.
     pub removing: Option<(Role, String)>,
     /// The feed servers that it has removed, which a roster that was put back may list again.

@@ -149,16 +149,16 @@ impl Cluster {
     }
 
     /// Has `put` place a server at the address `at`, whose machine is in `site`.
-    pub fn in_site<T>(
+    pub async fn in_site<T>(
         &self,
         site: Option<&Site>,
         at: &str,
-        put: impl FnOnce() -> Result<T>,
+        put: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let Some(site) = site else { return put() };
+        let Some(site) = site else { return put.await };
         let (host, _) = parse_address(at)?;
         self.sites()?.add(host, site.clone()).context("--site")?;
-        let placed = put()?;
+        let placed = put.await?;
         self.set_sites(&Sites([(host.to_owned(), site.clone())].into())).map(|()| placed)
     }
 

@@ -6,6 +6,7 @@ mod leaving;
 mod machines;
 mod named;
 mod opened;
+mod records;
 mod section;
 
 pub use flags::seen_from;
@@ -16,6 +17,7 @@ pub use machines::{
 };
 pub use named::Anchoring;
 pub use opened::{OWNER, Store};
+pub use records::{AnchoredRecords, store_records, stored_records};
 pub use section::holder_of;
 pub use section::{Places, StoreSection};
 

@@ -13,7 +13,10 @@ use rootbook_objects::Location;
 use rootbook_rpc::Role;
 use serde::Deserialize;
 
-use super::{BUCKET_ADVICE, Places, Store, StoreSection, require_reach, store_hosts, store_users};
+use super::{
+    AnchoredRecords, BUCKET_ADVICE, Places, Store, StoreSection, require_reach, store_hosts,
+    store_users,
+};
 use crate::cluster::EXCHANGE;
 use crate::files::{self, Readers};
 use crate::folder::{self, Folder};
@@ -78,6 +81,11 @@ impl Cluster {
         section.based_at(&base)
     }
 
+    /// A cluster of a release before the store names none, until `upgrade`.
+    pub fn names_an_anchor(&self) -> Result<bool> {
+        Ok(StoreSection::read_from(&self.folder(EXCHANGE).file(FILE))?.is_some())
+    }
+
     /// Whether the store and its anchor are folders that were neither moved nor copied here.
     pub fn has_its_first_folder_store(&self) -> Result<bool> {
         let section = StoreSection::read_from(&self.folder(EXCHANGE).file(FILE))?;
@@ -89,6 +97,13 @@ impl Cluster {
     /// Asks the store nothing.
     pub fn anchor(&self) -> Result<Anchor> {
         self.anchor_of(&self.store_section()?)
+    }
+
+    /// Asks the store nothing.
+    pub fn anchored_records(&self) -> Result<AnchoredRecords> {
+        let section = self.store_section()?;
+        let store = self.store_at(&section.base(self.path()), section.places())?;
+        Ok(store.records(section.anchor_id().generation)?.patient())
     }
 
     /// Straight from the store, which it asks nothing yet. A bucket needs its keys here.

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::leaving::{UntilLeft, is_left, mark_name};
 use super::section::FIRST;
-use super::{Places, StoreSection};
+use super::{AnchoredRecords, Places, StoreSection};
 use crate::Platform;
 use crate::folder::TRUST;
 
@@ -52,6 +52,12 @@ impl Store {
     pub fn anchor(&self, id: AnchorId) -> Result<Anchor> {
         let slots = self.platform.slots(&self.places.of_anchor(id.generation)?, &self.access)?;
         Ok(Anchor::open(slots, self.ledger, id))
+    }
+
+    /// Asks the store nothing.
+    pub fn records(&self, generation: Generation) -> Result<AnchoredRecords> {
+        let place = self.places.of_anchor(generation)?;
+        Ok(AnchoredRecords(self.platform.objects(&place, &self.access)?))
     }
 
     /// Asks the store nothing.

@@ -1,9 +1,9 @@
 //! One member's folder: a node's, or the exchange's.
 //!
-//! A running node writes only its data and the rosters that it fetches. [`Folder::with_data`] moves
-//! both elsewhere.
+//! A running node writes only its data and what it fetches: control records, and the files that follow
+//! from them. [`Folder::with_data`] moves both elsewhere.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -170,11 +170,17 @@ impl Folder {
 
     /// The text of `ca.pem`.
     pub fn authorities(&self) -> Result<String> {
-        files::read(&self.file(AUTHORITY))
+        match self.records().newest_fetched() {
+            Some(fetched) => Ok(fetched.record().authorities.clone()),
+            None => files::read(&self.file(AUTHORITY)),
+        }
     }
 
     pub fn trust(&self) -> Result<Trust> {
-        read_trust_with_retired_keys(&self.file(TRUST))
+        match self.records().newest_fetched() {
+            Some(fetched) => Ok(fetched.record().trust.clone()),
+            None => read_trust_with_retired_keys(&self.file(TRUST)),
+        }
     }
 
     pub fn write_trust(&self, trust: &Trust) -> Result<()> {
@@ -233,8 +239,16 @@ impl Folder {
 
     /// By their numbers. A folder that is not there has none.
     pub fn keys(&self, purpose: Purpose) -> Result<BTreeMap<usize, SigningKey>> {
+        let read = |number| Ok(SigningKey::from_seed(self.key(&purpose.file(number))?.seed()));
+        self.key_numbers(purpose)?
+            .into_iter()
+            .map(|number| read(number).map(|key| (number, key)))
+            .collect()
+    }
+
+    pub fn key_numbers(&self, purpose: Purpose) -> Result<BTreeSet<usize>> {
         let entries = match std::fs::read_dir(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeMap::new()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeSet::new()),
             listing => listing.and_then(Iterator::collect::<io::Result<Vec<_>>>),
         };
         let entries = entries.with_context(|| format!("cannot list {}", self.path.display()))?;
@@ -242,8 +256,7 @@ impl Folder {
             let name = entry.file_name();
             name.to_str()?.strip_prefix(purpose.prefix())?.strip_suffix(".pem")?.parse().ok()
         });
-        let read = |number| Ok(SigningKey::from_seed(self.key(&purpose.file(number))?.seed()));
-        numbers.map(|number| read(number).map(|key| (number, key))).collect()
+        Ok(numbers.collect())
     }
 
     /// Returns the file's name.

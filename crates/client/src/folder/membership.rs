@@ -1,8 +1,8 @@
-//! Keeps a running member on the newest roster, and on the keys that are in its folder.
+//! Keeps a running member on the newest control record and roster, and on the keys that are in its folder.
 //!
-//! A roster comes in three ways: as the folder's file, pushed by a command, or fetched from a
-//! server. The last two count only if the authority has signed them, and each must follow the one
-//! in force.
+//! Each comes in three ways: as a file in the folder, pushed by a command, or fetched from a server.
+//! Every record has a roster of its own, so a later roster is the sign that there is a record to fetch.
+//! A roster from another machine counts only if the authority has signed it, and must follow the one in force.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -17,8 +17,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_rpc::{
-    CallError, Credentials, MONITOR, Member, NodeKey, Peer, Role, Roster, Route, StatusCode,
-    Transport,
+    CallError, Credentials, MONITOR, Member, NodeKey, Peer, Refusal, Role, Roster, Route,
+    SignedRecord, StatusCode, Transport,
 };
 use tokio::time::{sleep, timeout};
 
@@ -37,6 +37,8 @@ const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(200);
 const OFFER_EVERY: Duration = Duration::from_millis(300);
 /// An auditor's every so many questions go to any server.
 const WIDER_EVERY: usize = 8;
+/// Of records, at a time. The rest follow in the next round.
+const MOST_PAGES: usize = 64;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
 impl ClusterFolder {
@@ -77,6 +79,11 @@ pub fn keep(
     let edition = folder.signed_roster().ok();
     let own = Membership { folder, transport: transport.clone(), credentials, edition };
     own.show();
+    transport.record_sync().show(own.folder.records().newest().unwrap_or_default());
+    let records = answer_about_records(platform.clone(), own.folder.clone(), transport.clone());
+    let follows_records = own.folder.follows_records(role_of(&transport)).unwrap_or_default();
+    let mut offered_records = transport.record_sync().offers.open();
+    let watched = own.folder.records();
     let (own, first_roster) = (Arc::new(Mutex::new(own)), transport.roster());
     async move {
         let take = |text: Bytes| {
@@ -90,20 +97,85 @@ pub fn keep(
         };
         let (reading, observed) = (own.clone(), transport.clone());
         // With the edition, or a file that was advanced and put back between two looks would pass.
-        let observe = move || (contents(&files), observed.roster_sync().edition());
+        let observe =
+            move || (contents(&files), observed.roster_sync().edition(), watched.numbers().ok());
+        let taking_records = async {
+            while let Some((offered, reply)) = offered_records.recv().await {
+                let own = own.clone();
+                let taken = platform.blocking(move || own.lock().take_records(&offered)).await;
+                _ = reply.send(taken.flatten().map_err(refusal));
+            }
+        };
         let first_turn = platform.entropy().next_u64() as u16;
         tokio::select! {
             biased;
             () = on_change_of(platform.clone(), observe, move || reading.lock().read_files()) => {}
             () = answering => {}
-            never = keep_asking(&transport, first_turn.into(), take) => match never {},
+            () = taking_records => {}
+            () = records => {}
+            never = keep_asking(&transport, first_turn.into(), follows_records, take) => match never {},
             never = keep_offering(&transport) => match never {},
             never = keep_telling(&transport, first_roster) => match never {},
         }
     }
 }
 
+fn refusal(error: anyhow::Error) -> Refusal {
+    Refusal::bad_request(format!("{error:#}"))
+}
+
+/// One that the roster no longer lists was an auditor, or else has no use for the answer.
+fn role_of(transport: &Transport) -> Role {
+    transport.roster().named(transport.name()).map_or(Role::BlindAuditor, |own| own.role)
+}
+
+/// The questions that change nothing. It never ends.
+fn answer_about_records(
+    platform: Arc<dyn Platform>,
+    folder: Folder,
+    transport: Transport,
+) -> impl Future<Output = ()> + Send {
+    let mut pages = transport.record_sync().pages.open();
+    let mut checks = transport.record_sync().checks.open();
+    async move {
+        loop {
+            let folder = folder.clone();
+            tokio::select! {
+                biased;
+                Some((next, reply)) = checks.recv() => {
+                    let role = role_of(&transport);
+                    let checked = platform.blocking(move || folder.check_record(next, role)).await;
+                    _ = reply.send(checked.flatten().map_err(refusal));
+                }
+                Some((first, reply)) = pages.recv() => {
+                    let page = platform.blocking(move || folder.records().page(first)).await;
+                    _ = reply.send(page.map_err(refusal));
+                }
+                else => return pending().await,
+            }
+        }
+    }
+}
+
 impl Membership {
+    /// Gives the number that is due next.
+    fn take_records(&mut self, offered: &[SignedRecord]) -> Result<u64> {
+        match self.folder.take_records(offered, role_of(&self.transport)) {
+            Err(error) if self.is_content_without_file(&error) => {}
+            taken => taken?,
+        }
+        if self.folder.records().due()? != self.transport.record_sync().due() {
+            reached!("control: a later record comes from another machine");
+            let _the_next_look_says_why = self.read_files();
+        }
+        Ok(self.transport.record_sync().due())
+    }
+
+    /// The monitor may have a read-only folder. It admits nobody, so nothing rests on its files.
+    fn is_content_without_file(&self, error: &anyhow::Error) -> bool {
+        self.transport.name() == MONITOR && error.is::<std::io::Error>()
+    }
+
     fn number(&self) -> u64 {
         self.edition.as_ref().map_or(0, |edition| edition.number)
     }
@@ -138,9 +210,14 @@ impl Membership {
     }
 
     fn read_files(&mut self) -> Result<()> {
+        let record = self.folder.records().newest()?;
+        let recorded = record.as_ref().map(SignedRoster::of).transpose()?;
+        self.transport.record_sync().show(record);
+        let held =
+            self.edition.clone().filter(|it| recorded.as_ref().is_none_or(|old| it.follows(old)));
         let mut edition = self.folder.signed_roster()?;
         let mut saved = Ok(());
-        if let Some(later) = self.edition.clone().filter(|held| !edition.follows(held)) {
+        if let Some(later) = held.or(recorded).filter(|held| !edition.follows(held)) {
             let older = || format!("{} does not follow the roster in force", member::ROSTER);
             saved = self.save(&later).with_context(older);
             edition = later;
@@ -151,10 +228,9 @@ impl Membership {
         self.put_in_force(edition).and(renewed).and(saved)
     }
 
-    /// The monitor may have a read-only folder. It admits nobody, so nothing rests on its file.
     fn save(&self, edition: &SignedRoster) -> Result<()> {
         match self.folder.advance_roster(edition) {
-            Err(error) if self.transport.name() == MONITOR && error.is::<std::io::Error>() => {
+            Err(error) if self.is_content_without_file(&error) => {
                 tracing::info!("the roster is kept in memory only: {error:#}");
                 Ok(())
             }
@@ -221,6 +297,7 @@ impl Membership {
 async fn keep_asking(
     transport: &Transport,
     mut turn: usize,
+    follows_records: bool,
     take: impl Fn(Bytes) -> BoxFuture<'static, Result<()>>,
 ) -> Infallible {
     let (mut questions, mut failures, mut complaint) = (0, 0, None);
@@ -247,16 +324,73 @@ async fn keep_asking(
         if !is_wider {
             failures = if answer.is_err() { failures + 1 } else { 0 };
         }
-        if let Ok(Some(text)) = answer {
-            let refusal = take(text).await.err().map(|error| format!("{error:#}"));
+        if answer.as_ref().is_err_and(is_from_another_key)
+            && let Some(place) = place.checked_rem(servers.len())
+        {
+            reached!("control: a member has missed a change of a server's key");
+            let server = transport.by_authority_alone().peer(servers[place].name());
+            if follows_records {
+                let _asked_again_next_time = take_records_of(transport, &server).await;
+            }
+            if let Ok(Some(text)) = ask_for_later(&server, after).await {
+                let _likewise = take(text).await;
+            }
+        }
+        if let Ok(later) = answer {
+            let mut taken = Ok(());
+            // First, since it may bring the authority that has signed the roster.
+            if follows_records
+                && (later.is_some() || lacks_a_record(transport))
+                && let Some(place) = place.checked_rem(servers.len())
+            {
+                taken = take_records_of(transport, &servers[place]).await;
+            }
+            if let Some(text) = later {
+                taken = take(text).await.and(taken);
+            }
+            let refusal = taken.err().map(|error| format!("{error:#}"));
             if let Some(refusal) = refusal.as_ref().filter(|_| refusal != complaint) {
                 tracing::error!("a later roster cannot be kept: {refusal:?}");
             }
-            complaint = refusal;
+            complaint = refusal.or(complaint);
         }
         sleep(if (1..servers.len()).contains(&failures) { ASK_ANOTHER_AFTER } else { ASK_EVERY })
             .await;
     }
+}
+
+/// Whether the handshake failed on the server's key or certificate.
+pub fn is_from_another_key(error: &CallError) -> bool {
+    matches!(error, CallError::Unreachable(cause) if cause.kind() == std::io::ErrorKind::InvalidData)
+}
+
+fn lacks_a_record(transport: &Transport) -> bool {
+    let newest = transport.record_sync().newest();
+    let recorded = newest.as_ref().map(|newest| newest.record().roster_file.as_bytes());
+    recorded != transport.roster_sync().text().as_deref()
+}
+
+/// A server that gives none is no fault, since the next may.
+async fn take_records_of(transport: &Transport, server: &Peer) -> Result<()> {
+    let sync = transport.record_sync();
+    let later = fetch_records(server, sync.due()).await.unwrap_or_default();
+    if !later.is_empty() {
+        sync.offers.ask(later).await?;
+    }
+    Ok(())
+}
+
+/// What it gives is not checked.
+pub async fn fetch_records(server: &Peer, first: u64) -> Result<Vec<SignedRecord>, CallError> {
+    let mut records = Vec::new();
+    for _ in 0..MOST_PAGES {
+        let page = server.records_from(first + records.len() as u64, ANSWER_PATIENCE).await?;
+        if page.is_empty() {
+            break;
+        }
+        records.extend(page);
+    }
+    Ok(records)
 }
 
 /// A ledger node must know of this server before it signs, since it may have lost headers that the

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_protocol::{PublicKey, Signature, SigningKey, Trust};
-use rootbook_rpc::{NodeKey, Role, Roster};
+use rootbook_rpc::{NodeKey, Role, Roster, SignedRecord};
 
 use super::{fields, retired_keys, x509};
 
@@ -77,20 +77,13 @@ impl SignedRoster {
         Ok(Self { number, roster: roster.clone(), text })
     }
 
-    /// The next edition, which also lists the retired signing keys of `trust`, unless this one does.
-    pub fn sign_retired_keys(
-        &self,
-        trust: &Trust,
-        key_in_force: &SigningKey,
-        number: u64,
-        authority: &NodeKey,
-    ) -> Result<Self> {
+    /// This one with a line that lists the retired signing keys of `trust`, to sign the next after.
+    pub fn listing_retired_keys(&self, trust: &Trust, key_in_force: &SigningKey) -> Result<Self> {
         let line = retired_keys::line(trust, key_in_force)?;
         if retired_keys::lines(&self.text).next_back() == Some(&line) {
             return Ok(self.clone());
         }
-        let before = Self { text: format!("{}\n{line}\n", self.text), ..self.clone() };
-        Self::sign(&self.roster, number, Some(&before), authority)
+        Ok(Self { text: format!("{}\n{line}\n", self.text), ..self.clone() })
     }
 
     /// Whether a member can learn the retired signing keys of `trust` from this.
@@ -104,16 +97,18 @@ impl SignedRoster {
         Ok(Self { number, roster: fields::roster(text)?, text: text.to_owned() })
     }
 
+    pub fn of(record: &SignedRecord) -> Result<Self> {
+        Self::read(&record.record().roster_file)
+    }
+
     /// For one from another machine. `authorities` is the text of `ca.pem`.
     pub fn verify(text: &[u8], authorities: &str) -> Result<Self> {
         let text = str::from_utf8(text).context("the roster is not text")?;
         let (number, signature, body) = split(text).context("the roster is not signed")?;
         let message = message(number, body);
-        let has_signed = |key: Vec<u8>| {
-            key.try_into().is_ok_and(|key| PublicKey(key).verifies(&message, &signature))
-        };
+        let has_signed = |key: PublicKey| key.verifies(&message, &signature);
         ensure!(
-            x509::keys(authorities)?.into_iter().any(has_signed),
+            x509::public_keys(authorities)?.into_iter().any(has_signed),
             "the roster is not signed by an authority in ca.pem"
         );
         Self::read(text)
@@ -154,6 +149,12 @@ impl SignedRoster {
     pub fn follows(&self, other: &Self) -> bool {
         let is_cut = self.text.len() < other.text.len() && other.text.starts_with(&self.text);
         other.lineage().next().is_none_or(|id| !is_cut && self.lineage().any(|own| own == id))
+    }
+
+    /// Whether it differs only in its number, its signature and its ancestors.
+    pub fn says_the_same_as(&self, other: &Self) -> bool {
+        let is_said = |line: &&str| !line.starts_with(OPENING) && !line.starts_with(ANCESTORS);
+        self.text.lines().filter(is_said).eq(other.text.lines().filter(is_said))
     }
 
     /// Its own id and then its ancestors', newest first. An id is the start of the signature, so a

@@ -4,6 +4,7 @@
 //! or text lie between.
 
 use anyhow::{Context, Result};
+use rootbook_protocol::PublicKey;
 use rootbook_rpc::certificates_in;
 use x509_parser::certificate::Validity;
 use x509_parser::parse_x509_certificate;
@@ -19,9 +20,11 @@ pub fn first(pem: &str) -> Result<Certificate> {
     describe(&certificates_in(pem)?[0])
 }
 
-/// The public key of each.
-pub fn keys(pem: &str) -> Result<Vec<Vec<u8>>> {
-    certificates_in(pem)?.iter().map(|der| Ok(describe(der)?.key)).collect()
+/// Of each that has an Ed25519 key.
+pub fn public_keys(pem: &str) -> Result<Vec<PublicKey>> {
+    let described =
+        certificates_in(pem)?.iter().map(|der| describe(der)).collect::<Result<Vec<_>>>()?;
+    Ok(described.into_iter().filter_map(|it| it.key.try_into().ok().map(PublicKey)).collect())
 }
 
 /// In Unix seconds. A chain is good until the first of its certificates runs out.

@@ -19,7 +19,9 @@ use rootbook_client::folder::{Platform, RealPlatform, SignedRoster};
 use rootbook_io::Inline;
 use rootbook_ledger::Past;
 use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing, Trust};
-use rootbook_rpc::{ADMIN, Authority, BACKUP, DESK, MONITOR, NodeKey, Role, Roster};
+use rootbook_rpc::{
+    ADMIN, APPROVER, Authority, BACKUP, DESK, MONITOR, NodeKey, Role, Roster, SignedRecord,
+};
 
 use crate::Control;
 use crate::files::{self, DraftFolder, Readers};
@@ -66,8 +68,8 @@ pub fn init_on(
     let store = Store::new(&founding.platform, Arc::new(Inline), draft.path(), ledger, places);
     wait_for(store.check())?;
     founding.write_exchange()?;
-    founding.split_keys()?;
-    let write_node = |(placement, key)| founding.write_node(placement, key);
+    let record = founding.split_keys()?;
+    let write_node = |(placement, key)| founding.write_node(placement, key, &record);
     let writers =
         rayon::ThreadPoolBuilder::new().num_threads(placements.len().min(FOLDERS_AT_ONCE));
     writers
@@ -147,10 +149,9 @@ impl<'a> Founding<'a> {
         })
     }
 
-    fn write_member(&self, name: &str) -> Result<Folder> {
+    fn make_folder(&self, name: &str) -> Result<Folder> {
         let folder = Folder::at(self.path.join(name));
         files::make_private_folder(&folder.path)?;
-        folder.write_roster(&self.edition)?;
         Ok(folder)
     }
 
@@ -161,7 +162,8 @@ impl<'a> Founding<'a> {
 
     fn write_exchange(&self) -> Result<()> {
         Folder::at(self.path.to_owned()).write_trust(&self.trust)?;
-        let folder = self.write_member(EXCHANGE)?;
+        let folder = self.make_folder(EXCHANGE)?;
+        folder.write_roster(&self.edition)?;
         folder.write_credentials(&self.authority.issue(EXCHANGE, &[], &self.exchange_key)?)?;
         self.write_ledger_keys(&folder)?;
         folder.write(AUTHORITY_KEY, self.authority.key().to_pem(), Readers::Owner)?;
@@ -176,17 +178,25 @@ impl<'a> Founding<'a> {
         folder.write(TERMS, toml::to_string(&terms)?, Readers::Anyone)
     }
 
-    /// Before the nodes' folders are there, so that each is written only once.
-    fn split_keys(&mut self) -> Result<()> {
+    /// Gives the first control record, before the nodes' folders are there, so that each is written only once.
+    fn split_keys(&mut self) -> Result<SignedRecord> {
         let cluster = Control::from(Cluster::open(self.path)?.on(self.platform.clone()));
-        cluster.split_keys_among(&[ADMIN, MONITOR, BACKUP, DESK])?;
-        (self.edition, self.trust) = (cluster.folder(EXCHANGE).signed_roster()?, cluster.trust()?);
-        Ok(())
+        wait_for(cluster.split_keys_among(&[ADMIN, MONITOR, BACKUP, DESK, APPROVER]))?;
+        self.trust = cluster.trust()?;
+        // The first ledger node to start puts it in the anchor, and so does the first change.
+        let first = cluster.sign(cluster.draft(&cluster.roster()?, &self.trust)?)?;
+        cluster.write_record(&first)?;
+        self.edition = SignedRoster::of(&first)?;
+        Ok(first)
     }
 
-    fn write_node(&self, placement: &Placement, key: &NodeKey) -> Result<()> {
-        let folder = self.write_member(&placement.name)?;
-        folder.write_trust(&self.trust)?;
+    fn write_node(
+        &self,
+        placement: &Placement,
+        key: &NodeKey,
+        record: &SignedRecord,
+    ) -> Result<()> {
+        let folder = self.make_folder(&placement.name)?;
         placement.write_folder(
             &folder,
             key,
@@ -194,6 +204,7 @@ impl<'a> Founding<'a> {
             self.plan.compute_threads,
             self.plan.max_rows,
         )?;
+        folder.give_records(&folder.records(), record, placement.role)?;
         if placement.role == Role::Ledger { self.write_ledger_keys(&folder) } else { Ok(()) }
     }
 

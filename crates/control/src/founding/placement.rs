@@ -51,6 +51,21 @@ impl Placement {
     ) -> Result<()> {
         let hosts = std::slice::from_ref(&self.host);
         folder.write_credentials(&authority.issue(&self.name, hosts, key)?)?;
+        let mut config = self.config(compute_threads, max_rows);
+        if let Some(public) = config.public.as_mut().filter(|_| self.needs_public_tls()) {
+            // A key of its own, which the operator swaps for one that browsers trust.
+            let issued = authority.issue(&self.name, hosts, &NodeKey::generate())?;
+            public.write_certificate(folder, &issued)?;
+        }
+        config.write(folder)?;
+        match self.role {
+            Role::Ledger | Role::Worker => Ok(()),
+            _ => files::make_private_folder(&folder.data()),
+        }
+    }
+
+    /// With no store, and no certificate for users.
+    pub fn config(&self, compute_threads: Option<usize>, max_rows: u32) -> Config {
         let mut config = Config::new(&self.name, self.role, &self.host);
         (config.machine.share, config.machine.memory_share) = (self.share, self.memory_share);
         config.machine.compute_threads = compute_threads;
@@ -59,19 +74,8 @@ impl Placement {
             config.settings = toml::toml! { replica.store.largest_batch = max_rows };
         }
         config.listen = self.port.map(|port| listen_address(&self.host, port));
-        if let Some(port) = self.public_port {
-            let mut public = Public::new(listen_address(&self.host, port), self.behind_proxy);
-            if self.needs_public_tls() {
-                // A key of its own, which the operator swaps for one that browsers trust.
-                let issued = authority.issue(&self.name, hosts, &NodeKey::generate())?;
-                public.write_certificate(folder, &issued)?;
-            }
-            config.public = Some(public);
-        }
-        config.write(folder)?;
-        match self.role {
-            Role::Ledger | Role::Worker => Ok(()),
-            _ => files::make_private_folder(&folder.data()),
-        }
+        let public = |port| Public::new(listen_address(&self.host, port), self.behind_proxy);
+        config.public = self.public_port.map(public);
+        config
     }
 }

@@ -1,6 +1,7 @@
 //! Changing members' TLS keys and the cluster's authority, in three steps that are each safe to
-//! repeat. Old and new overlap between the first and the last, so files may reach machines in any
-//! order, and no node restarts.
+//! repeat. Old and new overlap between the first and the last, so no node restarts.
+//!
+//! A server whose folder is not here makes its own next key, and is sent only a certificate.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -10,20 +11,22 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rootbook_admin::addresses::parse_address;
 use rootbook_admin::cluster::{AUTHORITY_KEY, EXCHANGE};
-use rootbook_admin::config::{Config, ISSUED_PUBLIC_CERTIFICATE};
+use rootbook_admin::own_keys::{Certificates, NextKeys};
 use rootbook_client::folder::SignedRoster;
 use rootbook_io::Retry;
+use rootbook_protocol::PublicKey;
 use rootbook_rpc::{Authority, CallError, Member, NodeKey, Role, Roster, Route, Transport};
 use serde::Serialize;
 
-use crate::files::{self, Readers};
+use crate::files::Readers;
 use crate::folder::{self, Folder, NEXT_KEY};
-use crate::{Control, x509};
+use crate::{Control, Refused, x509};
 
 pub(super) const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
 /// Several of a node's looks at its files.
 const RELOAD_PATIENCE: Duration = Duration::from_secs(5);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const DIALLERS_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// What one step covered.
@@ -46,17 +49,27 @@ impl Control {
         self.authority_folder()?.has(NEXT_AUTHORITY_KEY)
     }
 
-    /// To follow a sentence that says that a roster has not arrived. Empty at most times.
-    pub fn authority_advice(&self) -> Result<&'static str> {
-        let advice = ". A new authority is being added, so first copy ca.pem to every node that \
-                      runs elsewhere: none takes a roster without it";
-        Ok(if self.has_next_authority()? { advice } else { "" })
+    /// The next `ca.pem`, after one that has `listed`. The keys here decide, so a kill leaves no step half made.
+    pub(crate) fn authorities_after(&self, listed: &str) -> Result<String> {
+        let listed = x509::public_keys(listed).context("in ca.pem")?;
+        let present = Authority::new(self.require_authority()?.key(AUTHORITY_KEY)?);
+        let newest = self.authority()?;
+        let key_of = |authority: &Authority| PublicKey(authority.key().public());
+        let held = [key_of(&present), key_of(&newest)];
+        ensure!(listed.last().is_some_and(|last| held.contains(last)), Refused::OldAuthority);
+        // A copy from the middle of a change must not bring back an authority that was retired since.
+        let stays = held[0] != held[1] && listed.contains(&held[0]);
+        Ok(String::from_iter(stays.then(|| present.certificate_pem())) + &newest.certificate_pem())
     }
 
     /// Gives each of `names` a next key, which the roster lists beside its own. With no names, that
     /// is every member but the auditors, whose keys also cosign.
-    pub fn add_certificates(&self, names: &[String], with_authority: bool) -> Result<Rotated> {
-        let _alone = self.lock_if_up_to_date()?;
+    pub async fn add_certificates(
+        &self,
+        names: &[String],
+        with_authority: bool,
+    ) -> Result<Rotated> {
+        let _alone = self.begin_checked_change()?;
         let (mut roster, exchange) = (self.roster()?, self.folder(EXCHANGE));
         let admin = self.require_authority()?;
         let edition = exchange.signed_roster()?;
@@ -64,15 +77,15 @@ impl Control {
         let eligible: Vec<_> = eligible.map(|member| member.name.clone()).collect();
         ensure!(names.is_empty() || !with_authority, "a new authority is for every member");
         let names = if names.is_empty() { &eligible } else { names };
-        for (name, folder) in names.iter().map(|name| (name, self.folder(name))) {
+        for name in names {
             ensure!(
                 eligible.contains(name),
                 "{name} is not a ledger node, worker, relay, proof server or the exchange; an auditor changes its key with `auditor enrol`"
             );
             ensure!(
-                files::is_there(&folder.path)?,
-                "{} is missing: copy it here, without data/",
-                folder.path.display()
+                self.has_key_of(name)? || roster.named(name).is_some_and(|it| it.address.is_some()),
+                "{} is missing: copy it here",
+                self.folder(name).path.display()
             );
             ensure!(
                 roster.second_key(name).is_none() || self.unused_key(&edition, name)?.is_some(),
@@ -90,83 +103,163 @@ impl Control {
                     Readers::Owner,
                 )?;
             }
-            let old = Authority::new(admin.key(AUTHORITY_KEY)?).certificate_pem();
-            let both = old + &self.authority()?.certificate_pem();
-            exchange.write(folder::AUTHORITY, both, Readers::Anyone)?;
         }
         for name in names {
-            let folder = self.folder(name);
-            // Any other is left over, and a machine that `move` or `restore` replaced may have it.
-            if folder.has(NEXT_KEY)?
-                && Some(folder.key(NEXT_KEY)?.public()) != roster.second_key(name)
-            {
-                folder.remove(NEXT_KEY)?;
-            }
-            roster.set_second_key(name, self.next_key(&folder, NEXT_KEY)?.public())?;
+            let next = match self.has_key_of(name)? {
+                true => NextKeys::make(&self.folder(name), &roster, &self.platform().new_key())?,
+                false => {
+                    ask_for_keys(&self.admin_transport()?, name, true).await.with_context(|| {
+                        format!("{name} makes its own next key, since its folder is not here")
+                    })?
+                }
+            };
+            roster.set_second_key(name, next.member.0)?;
         }
-        self.publish(&roster, &self.trust()?)?;
+        self.publish(&roster, &self.trust()?).await?;
         self.rotated(&roster, Vec::new())
     }
 
     /// Puts the next keys in force, once every node that answers accepts them.
     pub async fn use_certificates(&self) -> Result<Rotated> {
-        let _alone = self.lock_if_up_to_date()?;
+        let _alone = self.begin_checked_change()?;
         let old = self.roster()?;
         ensure!(changing(&old).count() > 0, "no key is changing: run `certificates add` first");
-        self.spread().await?;
-        let (edition, mut next) = (self.folder(EXCHANGE).signed_roster()?, Vec::new());
+        // An earlier release may have begun the change, with a roster that no server would take.
+        self.publish(&old, &self.trust()?).await?;
+        let mut unchecked = self.spread().await?;
+        for node in listeners(&old).filter(|node| unchecked.contains(&node.name)) {
+            ensure!(
+                !self.is_answering(node).await?,
+                "{} does not accept the next keys. If it is of an earlier release, upgrade it first",
+                node.name
+            );
+        }
+        self.require_most_checked(&old, &unchecked)?;
+        let edition = self.folder(EXCHANGE).signed_roster()?;
         for member in changing(&old) {
-            next.extend(self.key_to_use(&edition, member)?.map(|key| (member, key)));
+            self.require_next_key(&edition, member)?;
         }
-        let (mut unchecked, dialled) = (Vec::new(), self.folder(EXCHANGE).as_dialled(&old)?);
-        for (member, key) in &next {
-            let trial = self.credentials_for(member, key)?;
-            let trial = self.platform().transport(&member.name, &trial, dialled.clone())?;
-            let asked = listeners(&old).filter(|node| !unchecked.contains(&node.name));
-            let silent = self.until_answered(&trial, asked.collect()).await.context(
-                "a node does not accept the next keys: copy ca.pem to it, and roster.toml if it is of 0.3.0",
-            )?;
-            unchecked.extend(silent);
-        }
-
+        // Before the administrator's own key changes.
+        let transport = self.admin_transport()?;
         let mut members = old.members().to_vec();
-        let mut second_keys: Vec<_> = old
-            .members()
-            .iter()
-            .filter_map(|one| Some((&one.name, old.second_key(&one.name)?)))
-            .collect();
-        for (member, key) in &next {
-            let folder = self.folder(&member.name);
-            // A run that was cut short may have swapped the two in the roster already.
-            let swapped = old.second_key(&member.name).filter(|_| member.key == key.public());
-            folder.write_successor(
-                self.credentials_for(member, key)?,
-                swapped.unwrap_or(member.key),
-            )?;
-            self.reissue_public_certificate(member, &folder)?;
-            if member.key != key.public() {
-                let listed = members.iter_mut().find(|listed| listed.name == member.name);
-                listed.expect("it came from this roster").key = key.public();
-                second_keys.retain(|(name, _)| **name != member.name);
-                second_keys.push((&member.name, member.key));
+        let mut second_keys = Vec::new();
+        for member in &mut members {
+            let Some(mut second) = old.second_key(&member.name) else { continue };
+            if !member.role.is_auditor() {
+                let new = self.unused_key(&edition, &member.name)?.unwrap_or(member.key);
+                let (is_written, is_delivered) =
+                    self.put_in_use(&transport, &old, member, new).await?;
+                if is_written && new == second {
+                    second = std::mem::replace(&mut member.key, new);
+                }
+                if !is_delivered && !unchecked.contains(&member.name) {
+                    unchecked.push(member.name.clone());
+                }
             }
+            second_keys.push((member.name.clone(), second));
         }
         let mut roster = Roster::new(members)?;
-        second_keys.into_iter().try_for_each(|(name, key)| roster.set_second_key(name, key))?;
-        self.publish(&roster, &self.trust()?)?;
-        for (member, _) in next {
-            self.folder(&member.name).remove(NEXT_KEY)?;
-        }
+        second_keys.into_iter().try_for_each(|(name, key)| roster.set_second_key(&name, key))?;
+        self.publish(&roster, &self.trust()?).await?;
         self.rotated(&roster, unchecked)
+    }
+
+    /// Says whether a folder has `key` in use now, and whether the member's own machine needs no files.
+    async fn put_in_use(
+        &self,
+        transport: &Transport,
+        roster: &Roster,
+        member: &Member,
+        key: [u8; 32],
+    ) -> Result<(bool, bool)> {
+        let Member { name, .. } = member;
+        let folder = self.folder(name);
+        let is_here = self.has_key_of(name)?;
+        let held = match is_here {
+            true => NextKeys::read(&folder)?,
+            false => match ask_for_keys(transport, name, false).await {
+                Ok(held) => held,
+                Err(error) => {
+                    tracing::warn!("{name} keeps its old key for now: {error:#}");
+                    return Ok((false, false));
+                }
+            },
+        };
+        let mut certificates = self.certificates_for(member, key, held.public_port)?;
+        if is_here {
+            // Another copy of the cluster folder has put it in use.
+            if held.member.0 != key && folder.key(folder::KEY)?.public() != key {
+                return Ok((false, true));
+            }
+            certificates.install(&folder, name, roster)?;
+            if member.address.is_none() {
+                return Ok((true, true));
+            }
+            certificates.key = Some(folder.key(folder::KEY)?.to_pem());
+        }
+        let call = transport.peer(name).post_json(Route::Certificate.path(), &certificates);
+        let sent = call.repeatable().timeout(ANSWER_PATIENCE).send().await;
+        let is_sent = sent
+            .inspect_err(|error| tracing::debug!("{name} has not taken its key: {error}"))
+            .is_ok();
+        Ok((is_here || is_sent, is_sent || (is_here && self.runs_from_here(name))))
+    }
+
+    /// HTTPS that the old authority vouched for must move to the new one.
+    fn certificates_for(
+        &self,
+        member: &Member,
+        key: [u8; 32],
+        public_port: Option<(PublicKey, String)>,
+    ) -> Result<Certificates> {
+        let authority = self.authority()?;
+        let certify = |key| anyhow::Ok(authority.certify(&member.name, &hosts(member)?, key)?);
+        let old = Authority::new(self.require_authority()?.key(AUTHORITY_KEY)?);
+        let old = x509::first(&old.certificate_pem())?.issuer;
+        let is_replaced = self.has_next_authority()?;
+        let public_port = public_port.filter(|(_, issuer)| is_replaced && *issuer == old);
+        Ok(Certificates {
+            member: certify(key)?,
+            public_port: public_port.map(|(key, _)| certify(key.0)).transpose()?,
+            key: None,
+        })
+    }
+
+    /// All three steps, or those that are left. With no names, it is for every server. It stops before the
+    /// last if a node is [unchecked](Rotated::unchecked), and says whether it got through.
+    pub async fn renew_certificates(&self, names: &[String]) -> Result<(Rotated, bool)> {
+        let roster = self.roster()?;
+        if !names.is_empty() || changing(&roster).count() == 0 {
+            let servers = Vec::from_iter(listeners(&roster).map(|it| it.name.clone()));
+            let mut names = if names.is_empty() { servers } else { names.to_vec() };
+            names.retain(|name| changing(&roster).all(|it| it.name != *name));
+            if !names.is_empty() {
+                self.add_certificates(&names, false).await?;
+            }
+        }
+        let used = self.use_certificates().await?;
+        if !used.unchecked.is_empty() {
+            return Ok((used, false));
+        }
+        // Members that only dial learn of the new keys at their next question.
+        tokio::time::sleep(DIALLERS_PAUSE).await;
+        self.spread().await?;
+        Ok((self.retire_certificates().await?, true))
+    }
+
+    /// Whether the operator has the member's folder. Its keys are then made here, so that the copy stays of use.
+    fn has_key_of(&self, name: &str) -> Result<bool> {
+        self.folder(name).has(folder::KEY)
     }
 
     /// Shuts the old keys out, once every node that answers does so with its new one.
     pub async fn retire_certificates(&self) -> Result<Rotated> {
-        let _alone = self.lock_if_up_to_date()?;
+        let _alone = self.begin_checked_change()?;
         let (old, exchange) = (self.roster()?, self.folder(EXCHANGE));
         let edition = exchange.signed_roster()?;
         for member @ Member { name, .. } in changing(&old) {
-            let is_unused = self.key_to_use(&edition, member)?.is_some();
+            self.require_next_key(&edition, member)?;
+            let is_unused = self.unused_key(&edition, name)?.is_some();
             ensure!(!is_unused, "{name} is not using its next key: run `certificates use` first");
         }
         let (mut roster, mut trial) =
@@ -183,14 +276,23 @@ impl Control {
         let unchecked =
             unchecked.context("a node has its old key: copy key.pem and cert.pem to it")?;
 
+        self.require_most_checked(&old, &unchecked)?;
         let rotated = self.rotated(&old, unchecked)?;
         if self.has_next_authority()? {
-            exchange.write(folder::AUTHORITY, &trial.authority_pem, Readers::Anyone)?;
             let admin = self.require_authority()?;
             fs::rename(admin.file(NEXT_AUTHORITY_KEY), admin.file(AUTHORITY_KEY))?;
         }
-        self.publish(&roster, &self.trust()?)?;
+        self.publish(&roster, &self.trust()?).await?;
         Ok(rotated)
+    }
+
+    /// A silent node may be running on its old key, and would be shut out.
+    fn require_most_checked(&self, roster: &Roster, unchecked: &[String]) -> Result<()> {
+        let nodes = || roster.with_role(Role::Ledger).map(|node| node.name.clone());
+        let is_silent = |name: &String| unchecked.contains(name) && !self.runs_from_here(name);
+        let silent = Vec::from_iter(nodes().filter(is_silent));
+        ensure!(2 * silent.len() < nodes().count(), Refused::OutOfTouch { silent });
+        Ok(())
     }
 
     /// The member's second key, if it comes after the first. Rosters of earlier releases do not say,
@@ -210,17 +312,18 @@ impl Control {
         folder.has(NEXT_KEY)?.then(|| folder.key(NEXT_KEY)).transpose()
     }
 
-    /// What `use` has yet to finish putting in force. Fails if this copy of the folder lacks it.
-    fn key_to_use(&self, edition: &SignedRoster, member: &Member) -> Result<Option<NodeKey>> {
-        let (name, unused) = (&member.name, self.unused_key(edition, &member.name)?);
-        let new = unused.unwrap_or(member.key);
-        let stored = self.stored_next_key(name)?.filter(|key| key.public() == new);
+    /// Fails if the member's folder is here, in a copy that lacks its next key.
+    fn require_next_key(&self, edition: &SignedRoster, Member { name, .. }: &Member) -> Result<()> {
+        let unused = self.unused_key(edition, name)?;
+        let Some(unused) = unused.filter(|_| self.has_key_of(name).unwrap_or(true)) else {
+            return Ok(());
+        };
         ensure!(
-            stored.is_some() || unused.is_none(),
+            NextKeys::read(&self.folder(name))?.member.0 == unused,
             "this copy of the cluster folder lacks the next key of {name}: use the copy that has \
              it, or run `certificates add {name}` here for another"
         );
-        Ok(stored)
+        Ok(())
     }
 
     /// A certificate from the newest authority, with every authority that is trusted now.
@@ -232,24 +335,6 @@ impl Control {
         let mut issued = self.authority()?.issue(&member.name, &hosts(member)?, key)?;
         issued.authority_pem = self.folder(EXCHANGE).authorities()?;
         Ok(issued)
-    }
-
-    /// HTTPS that the old authority vouched for must move to the new one.
-    fn reissue_public_certificate(&self, member: &Member, folder: &Folder) -> Result<()> {
-        if member.role != Role::Prover || !self.has_next_authority()? {
-            return Ok(());
-        }
-        let old_authority = Authority::new(self.require_authority()?.key(AUTHORITY_KEY)?);
-        let Some(mut public) = Config::read(folder)?.public else { return Ok(()) };
-        if public.certificate.as_deref() == Some(ISSUED_PUBLIC_CERTIFICATE.as_ref())
-            && has_issued(&old_authority, &files::read(&folder.file(ISSUED_PUBLIC_CERTIFICATE))?)?
-        {
-            public.write_certificate(
-                folder,
-                &self.credentials_for(member, &self.platform().new_key())?,
-            )?;
-        }
-        Ok(())
     }
 
     /// The key in that file, which is made if it is missing.
@@ -291,6 +376,12 @@ impl Control {
             .collect()
     }
 
+    /// Whether a node is there, if only to refuse the call.
+    async fn is_answering(&self, node: &Member) -> Result<bool> {
+        let silent = self.until_answered(&self.transport()?, vec![node]).await;
+        Ok(!silent.is_ok_and(|silent| silent.contains(&node.name)))
+    }
+
     /// Whether anything has the member's port, whatever its keys.
     pub(crate) async fn is_listening(&self, member: &Member) -> bool {
         let dialled = self.roster().and_then(|roster| self.folder(EXCHANGE).as_dialled(&roster));
@@ -315,9 +406,10 @@ fn is_from_no_node(error: &CallError) -> bool {
         if matches!(cause.kind(), BrokenPipe | ConnectionReset | TimedOut | UnexpectedEof))
 }
 
-/// The operator may have put a certificate of their own under the same file name.
-fn has_issued(authority: &Authority, certificate_pem: &str) -> Result<bool> {
-    Ok(x509::first(certificate_pem)?.issuer == x509::first(&authority.certificate_pem())?.issuer)
+/// With `makes`, the server makes a next key unless the roster lists one.
+async fn ask_for_keys(transport: &Transport, name: &str, makes: bool) -> Result<NextKeys> {
+    let call = transport.peer(name).post_json(Route::NextKey.path(), &makes).repeatable();
+    Ok(call.timeout(ANSWER_PATIENCE).json().await?)
 }
 
 fn hosts(member: &Member) -> Result<Vec<String>> {

@@ -7,8 +7,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_admin::Way;
 use rootbook_admin::cluster::{EXCHANGE, ISSUER, OFFLINE};
+use rootbook_admin::own_keys::NextSigningKey;
 use rootbook_archive::Document;
 use rootbook_client::folder::SignedRoster;
+use rootbook_io::Retry;
 use rootbook_ledger::Status;
 use rootbook_protocol::{
     BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey, Trust,
@@ -17,10 +19,11 @@ use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{Peer, Role, Route};
 use tokio::time::timeout;
 
-use crate::Control;
 use crate::folder::{Folder, Purpose, TRUST, read_trust};
+use crate::{Control, Refused};
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const STORE_PATIENCE: Duration = Duration::from_secs(30);
 const HANDOVERS_LIMIT_BYTES: usize = 16 << 20;
 
@@ -30,6 +33,8 @@ pub struct NextKey {
     pub file: String,
     /// Whether this call made it.
     pub is_new: bool,
+    /// The ledger nodes elsewhere that have not taken it, each with the cause.
+    pub lacking: Vec<String>,
 }
 
 /// What [`Control::retire_signing_keys`] did.
@@ -50,10 +55,10 @@ pub enum Handover {
 }
 
 impl Control {
-    /// Gives `offline/` and the ledger nodes' folders the next key, unless there is one that the
+    /// Gives `offline/` and the ledger nodes the next key, unless there is one that the
     /// ledger has yet to hand over to.
     pub async fn add_signing_key(&self) -> Result<NextKey> {
-        let _alone = self.lock()?;
+        let _alone = self.begin_change()?;
         let trust = self.trust()?;
         let (number, newest) = self.newest_signing_key()?;
         self.require_all_keys_known().await?;
@@ -78,7 +83,56 @@ impl Control {
                 node.write_signing_key(number, &key)?;
             }
         }
-        Ok(NextKey { key: key.public(), file, is_new: is_listed })
+        let lacking = self.deliver_signing_key().await?;
+        Ok(NextKey { key: key.public(), file, is_new: is_listed, lacking })
+    }
+
+    /// Sends the newest key to each ledger node, and gives those that have not taken it, with the cause.
+    async fn deliver_signing_key(&self) -> Result<Vec<String>> {
+        let (number, key) = self.newest_signing_key()?;
+        let next = NextSigningKey::new(number, &key, &self.endorsing_keys().unwrap_or_default());
+        let deliver = async |node: Peer| {
+            let call = node.post_json(Route::NextSigningKey.path(), &next).repeatable();
+            let error = call.timeout(ANSWER_PATIENCE).send().await.err()?;
+            (!self.runs_from_here(node.name())).then(|| format!("{} ({error})", node.name()))
+        };
+        let nodes = self.admin_transport()?.peers(Role::Ledger);
+        Ok(join_all(nodes.into_iter().map(deliver)).await.into_iter().flatten().collect())
+    }
+
+    /// Those in force, on whose word a ledger node takes or hands on a signing key.
+    pub(crate) fn endorsing_keys(&self) -> Result<Vec<SigningKey>> {
+        let listed = self.trust()?.ledger_keys;
+        let mut keys = Vec::from_iter(self.signing_keys()?.into_values());
+        keys.retain(|key| listed.contains(&LedgerKey::new(key.public())));
+        ensure!(
+            !keys.is_empty(),
+            "the signing key in force is not here: copy it to {OFFLINE}/ from a ledger node"
+        );
+        Ok(keys)
+    }
+
+    /// All three steps, or those that are left. It waits for the two batches that they take.
+    pub async fn change_signing_key(&self, patience: Duration) -> Result<(PublicKey, Retired)> {
+        let newest = self.newest_signing_key()?.1.public();
+        if self.trust()?.ledger_keys.iter().any(|known| known.key == newest) {
+            self.add_signing_key().await?;
+        }
+        let mut retry = Retry::every(RETRY_PAUSE).within(patience);
+        let key = loop {
+            match self.use_signing_key().await {
+                Ok((key, _)) => break key,
+                Err(_) if retry.again().await => {}
+                Err(error) => return Err(error.context("the change is begun, so run this again")),
+            }
+        };
+        loop {
+            match self.retire_signing_keys(false, &[]).await {
+                Ok(retired) => return Ok((key, retired)),
+                Err(_) if retry.again().await => {}
+                Err(error) => return Err(error.context("the change is begun, so run this again")),
+            }
+        }
     }
 
     /// An old copy of the folder would give its next key the file name of one that the nodes have.
@@ -116,6 +170,9 @@ impl Control {
         let is_new =
             trust.ledger_keys.iter().any(|known| known.key != key && known.last_batch.is_none());
         let is_made = self.handovers(key).await.is_ok_and(|all| handover_to(key, &all).is_some());
+        if is_new && !is_made {
+            self.deliver_signing_key().await?;
+        }
         self.admin_submitter()?.change_signing_key(key).await?;
         let handover = match (is_new, is_made) {
             (false, _) => Handover::None,
@@ -137,11 +194,9 @@ impl Control {
         let (number, in_force) = self.newest_signing_key()?;
         let key = in_force.public();
         let handovers = self.handovers(key).await?;
-        let handover = handover_to(key, &handovers).context(
-            "no header hands over to the newest key yet: run `signing-key use`, and submit a batch",
-        )?;
+        let handover = handover_to(key, &handovers).context(Refused::NoHandover)?;
 
-        let _alone = self.lock()?;
+        let _alone = self.begin_change()?;
         let before = self.trust()?;
         require_sparable(not_stolen, &before)?;
         let last = before.keyring().after(&handovers)?.check(handover)?.batch;
@@ -160,13 +215,12 @@ impl Control {
         trust.ledger_keys.push(LedgerKey::new(key));
         // As they are read back from the published file and the roster.
         trust.ledger_keys.sort_by_key(|known| !known.is_retired_signer());
-        self.require_up_to_date(&self.roster()?, &trust)?;
+        self.require_unrecorded_folder_current(&self.roster()?, &trust)?;
         let is_first_run = before.ledger_keys.iter().all(|known| known.key != key);
         if is_first_run && !was_stolen {
             ensure!(
                 newest(&self.transport()?, PATIENCE).await? > last,
-                "the old key signed the newest batch, so no proof would verify without it: submit a \
-                 batch, which may be empty, and run this again"
+                Refused::NoBatchUnderNewKey
             );
         }
         // Only a change of the published keys shows verifiers that their earlier files are outdated.
@@ -179,7 +233,7 @@ impl Control {
         if self.drops_a_certifier(&trust)? {
             self.keep_earlier_trust(&trust, newest(&self.transport()?, PATIENCE).await?)?;
         }
-        self.publish_retired_keys(&trust, &in_force)?;
+        self.publish_retired_keys(&trust, &in_force, *handover).await?;
         Ok(Retired { last_batch: last, unfinished })
     }
 

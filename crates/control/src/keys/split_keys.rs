@@ -16,12 +16,12 @@ impl Control {
     /// Writes `admin/`, `monitor/`, `backup/` and `issuer/`, and moves the authority's key and the
     /// signing keys out of `exchange/`. It is a step of `init`, and what a folder of an earlier release
     /// lacks. It is safe to repeat.
-    pub fn split_keys(&self) -> Result<()> {
-        self.split_keys_among(&[ADMIN, MONITOR, BACKUP])
+    pub async fn split_keys(&self) -> Result<()> {
+        self.split_keys_among(&[ADMIN, MONITOR, BACKUP]).await
     }
 
-    pub(crate) fn split_keys_among(&self, jobs: &[&str]) -> Result<()> {
-        let _alone = self.lock()?;
+    pub(crate) async fn split_keys_among(&self, jobs: &[&str]) -> Result<()> {
+        let _alone = self.begin_change()?;
         let (old, mut trust) = (self.roster()?, self.trust()?);
         for name in jobs.iter().chain(&[ISSUER, OFFLINE, EARLIER_TRUST]) {
             self.require_free_for_keys(name, &old)?;
@@ -30,7 +30,7 @@ impl Control {
         let roster = self.with_jobs(&old, jobs)?;
         self.write_issuer(1, &mut trust)?;
         reached!("split keys: the new keys are written, and not yet listed");
-        self.publish(&roster, &trust)?;
+        self.publish(&roster, &trust).await?;
 
         // Last, since until now they were what certified.
         let exchange = self.folder(EXCHANGE);

@@ -73,7 +73,7 @@ impl Control {
     /// otherwise: asking for more would fail the receipts that users already hold. Once that would
     /// be half of the auditors or fewer, `require` must be given.
     pub async fn enrol(&self, newcomer: &Newcomer, require: Option<usize>) -> Result<()> {
-        let _alone = self.lock()?;
+        let _alone = self.begin_change()?;
         let mut roster = self.roster()?;
         let mut trust = self.trust()?;
         let is_new = trust.auditors.iter().all(|it| it.key != newcomer.auditor.key);
@@ -95,7 +95,20 @@ impl Control {
             require_majority(&trust)?;
         }
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
-        self.publish_auditors(&roster, &trust, require, Some(newcomer)).await
+        self.publish_auditors(&roster, &trust, Some(newcomer)).await
+    }
+
+    /// Puts in force the demands, groups and names of a trust file that was edited by hand.
+    pub async fn apply_trust(&self, edited: &Trust) -> Result<()> {
+        let _alone = self.begin_change()?;
+        let roster = self.roster()?;
+        let mut trust = Trust { ledger_keys: self.trust()?.ledger_keys, ..edited.clone() };
+        ensure!(
+            trust.without_retired_signers() == edited.without_retired_signers(),
+            "its ledger keys are not those in force: edit a copy of the newest trust.json"
+        );
+        set_requirement(&mut trust, None, &roster, self.slicing()?)?;
+        self.publish_auditors(&roster, &trust, None).await
     }
 
     /// Gives its entry in `trust`.
@@ -187,7 +200,7 @@ impl Control {
     /// Shuts out an auditor with all its parts, one part, or one key. Its cosignatures still count
     /// up to `last_batch`, or else up to the last that it can have delivered. Returns that batch.
     pub async fn revoke(&self, revoking: &Revoking) -> Result<BatchNumber> {
-        let _alone = self.lock()?;
+        let _alone = self.begin_change()?;
         let newest =
             async || newest(&self.transport()?, PATIENCE).await.context("give --last-batch");
         // Only a roster names a part. A run that was cut short has left it in none but its own.
@@ -200,7 +213,12 @@ impl Control {
                 // cosignatures.
                 let so_far = newest().await?;
                 let (roster, trust) = self.without_auditor(revoking, &names, so_far)?;
-                self.require_up_to_date_but_for(&roster, &trust, revoking.require)?;
+                self.require_unrecorded_folder_current(&roster, &trust)?;
+                ensure!(
+                    !self.needs_second_signer(&roster, &trust)?,
+                    "nothing is changed: this takes a second person, so give --last-batch {so_far}. Or \
+                     lower the demand first with `control apply`, and then revoke by yourself"
+                );
                 self.until_other_key_cosigns(revoking.key, so_far).await?;
                 let mut retry = Retry::every(polling::PERIOD).within(COSIGNING_PATIENCE);
                 while revoking.was_stolen != Some(true)
@@ -218,9 +236,9 @@ impl Control {
                     ),
                     found => found?,
                 };
-                self.hand_out(&self.signed(&roster, None)?)?;
+                self.publish(&roster, &self.trust()?).await?;
                 self.spread().await?;
-                // Feed servers of 0.3.0 take no push, but look at their files.
+                // One that has missed the push may look at its files, and cosignatures are on their way.
                 tokio::time::sleep(2 * polling::PERIOD).await;
                 let newest = newest().await?;
                 let (_, trust) = self.without_auditor(revoking, &names, newest)?;
@@ -230,7 +248,7 @@ impl Control {
         };
         let (roster, trust) = self.without_auditor(revoking, &names, last_batch)?;
         let successor = revoking.successor.as_ref();
-        self.publish_auditors(&roster, &trust, revoking.require, successor).await?;
+        self.publish_auditors(&roster, &trust, successor).await?;
         Ok(last_batch)
     }
 
@@ -239,15 +257,24 @@ impl Control {
         &self,
         roster: &Roster,
         trust: &Trust,
-        require: Option<usize>,
         newcomer: Option<&Newcomer>,
     ) -> Result<()> {
-        self.require_up_to_date_but_for(roster, trust, require)?;
+        self.require_unrecorded_folder_current(roster, trust)?;
         let old = self.trust()?;
         let is_postponed =
             |it: &&Auditor| trust.first_batch_of(it.key) > old.first_batch_of(it.key);
-        let is_stricter =
-            trust.demand() > old.demand() || old.auditors.iter().any(|it| is_postponed(&it));
+        let loses_a_group = |was: &Auditor| {
+            let mut now = trust.auditors.iter().filter(|now| now.key == was.key);
+            now.any(|now| was.plain_groups().iter().any(|it| !now.plain_groups().contains(it)))
+        };
+        let is_stricter = trust.require.iter().any(|it| it.at_least > old.demand_like(it))
+            || old.auditors.iter().any(|it| is_postponed(&it) || loses_a_group(it));
+        ensure!(
+            trust.demand() <= old.demand() || !self.needs_second_signer(roster, trust)?,
+            "nothing is changed, since no receipt could be given until the second person had signed. \
+             Keep the demand with --require {}, and raise it afterwards with `control apply`",
+            old.demand().unwrap_or(0)
+        );
         let start =
             trust.auditors.iter().filter(is_postponed).filter_map(Auditor::first_batch).max();
         let ends_anew = |now: &&Auditor| {
@@ -269,6 +296,8 @@ impl Control {
             if is_stricter {
                 let is_urgent = new_end.is_some();
                 let last = match newest {
+                    // No record may come before the proposal.
+                    Some(newest) if self.needs_second_signer(roster, trust)? => newest,
                     Some(newest) => self.announce_demand(roster, trust, newest, is_urgent).await?,
                     None => self.end_demand_unheard(is_urgent).await?,
                 };
@@ -292,10 +321,10 @@ impl Control {
         if let Some(batch) = lower_demands_end.into_iter().chain(new_end.map(seats::next)).min() {
             seats::need_all_from(&mut trust, batch);
         }
-        self.publish_requiring(roster, &trust, require)
+        self.publish(roster, &trust).await
     }
 
-    /// Tells the proof servers of a higher demand by the roster, since `trust` reaches them only by hand.
+    /// Tells the proof servers of a higher demand by the roster, before the trust file says from when it holds.
     /// Gives the last batch of which they may have given a receipt under the lower one.
     async fn announce_demand(
         &self,
@@ -311,7 +340,7 @@ impl Control {
         );
         let mut announced = trust.clone();
         note_earlier_terms(&mut announced, &EarlierTrust::ending(self.trust()?, so_far));
-        self.hand_out(&self.signed(roster, Some(&announced))?)?;
+        self.announce(roster, &announced).await?;
         self.spread().await?;
         match newest(&self.transport()?, PATIENCE).await {
             Ok(last) => Ok(last),
@@ -363,18 +392,13 @@ impl Control {
                 "--same-as: there is no other auditor named {other}"
             );
         }
-        let (mut gone, copies) = (Vec::new(), self.copies_of_trust(&old));
+        let mut gone = Vec::new();
         for auditor in &mut trust.auditors {
             let is_named = auditor.name == *name
                 || names.admit(&auditor.key.0).is_some_and(|node| node.name == *name);
             let is_successor = successor.as_ref().is_some_and(|it| it.auditor.key == auditor.key);
             if is_named && !is_successor && key.is_none_or(|key| key == auditor.key) {
-                // A run that was cut short may have handed out an earlier end.
-                let listed = copies.iter().flat_map(|(_, copy)| &copy.auditors);
-                let listed = listed.filter(|it| it.key == auditor.key);
-                let is_withdrawn = revoking.was_stolen == Some(true)
-                    || auditor.is_withdrawn()
-                    || listed.clone().any(Auditor::is_withdrawn);
+                let is_withdrawn = revoking.was_stolen == Some(true) || auditor.is_withdrawn();
                 // Earlier manuals gave `--last-batch` alone both for a leak and for a stop.
                 let is_unclear = revoking.last_batch.is_some() && revoking.was_stolen.is_none();
                 ensure!(
@@ -384,9 +408,7 @@ impl Control {
                 );
                 auditor.groups.retain(|group| group != Auditor::RETIRED);
                 auditor.groups.extend((!is_withdrawn).then(|| Auditor::RETIRED.into()));
-                let ends = listed.map(|it| it.last_batch);
-                auditor.last_batch =
-                    ends.chain([auditor.last_batch, Some(last_batch)]).flatten().min();
+                auditor.last_batch = auditor.last_batch.into_iter().chain([last_batch]).min();
                 auditor.name = same_as.as_ref().unwrap_or(&auditor.name).clone();
                 gone.push(auditor.key.0);
             }

@@ -1,34 +1,30 @@
 //! What comes before and after every change of members or keys.
-//!
-//! Most ledger nodes must show their roster before it, and take the new one after. Any two majorities
-//! share a node, so an old copy of the cluster folder is found out before it signs anything, and the
-//! change is on enough servers to reach the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, select_ok};
 use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::genesis::PENDING;
-use rootbook_client::folder::{SignedRoster, old_machines};
+use rootbook_client::folder::old_machines;
 use rootbook_ledger::Content;
 use rootbook_rpc::newest::{VOTERS_HEADER, seal_path};
-use rootbook_rpc::{CallError, Member, Peer, Role, Roster, StatusCode};
+use rootbook_rpc::{Member, Peer, Role, Roster};
 
-use crate::membership::{ask_for_later, servers};
-use crate::{Control, files};
+use crate::catching_up::Heard;
+use crate::{Control, Refused, files};
 
 pub(super) const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Who must be in reach for a change.
+/// Who must be in reach for a change, beside the anchor that orders it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Needs<'a> {
-    MostLedgerNodes,
+    /// A ledger node, unless the anchor is outside, and so can stand in for them.
+    Anchor,
     /// The same, or no server at all while the ledger awaits its start after `init` or `restore`. For
     /// a change that shuts nobody out, and for a move, whose new machine brings the others its roster.
-    MostOnceStarted,
+    AnchorOnceStarted,
     /// For moving this ledger node: its old machine must be left without a majority. It too needs
     /// none before the start.
     HalfBesides(&'a str),
@@ -36,17 +32,14 @@ pub enum Needs<'a> {
     AnyServer,
 }
 
-/// The servers that answered, each with its roster if that is signed.
-type Answers = BTreeMap<String, Option<SignedRoster>>;
-
 impl Control {
-    /// Runs a change on the newest roster, and spreads what it makes. Also gives the servers that
+    /// Runs a change on the newest record, and spreads what it makes. Also gives the servers that
     /// have not taken that, but for new ones, whose folders have it.
     pub async fn change<T>(
         &self,
         change: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<(T, Vec<String>)> {
-        self.change_if(Needs::MostLedgerNodes, change).await
+        self.change_if(Needs::Anchor, change).await
     }
 
     /// Like [`Self::change`].
@@ -55,18 +48,18 @@ impl Control {
         needs: Needs<'_>,
         change: impl AsyncFnOnce(&Self) -> Result<T>,
     ) -> Result<(T, Vec<String>)> {
-        let (answers, is_any_running) = self.fetch_rosters().await?;
-        let before = self.roster()?;
-        let may_precede = needs != Needs::MostLedgerNodes;
-        let is_unstarted = may_precede
-            && !is_any_running
-            && self.may_be_unstarted(&before)?
+        // The files by which it reaches the servers may have been put back.
+        drop(self.begin_change()?);
+        let heard = self.hear_servers().await?;
+        let is_unstarted = needs != Needs::Anchor
+            && !heard.is_any_running
+            && self.may_be_unstarted(&self.roster()?)?
             && (!matches!(needs, Needs::HalfBesides(_)) || self.is_anchor_unused().await);
         if !is_unstarted {
-            let has_answered = |name: &str| answers.contains_key(name);
-            let heard = self.require(needs, before.members().iter(), has_answered).await;
-            heard.context("nothing is changed, since this folder's roster may be out of date")?;
+            self.require_in_touch(needs, &heard).await?;
         }
+        drop(self.begin_change()?);
+        let before = self.roster()?;
         let moving = match needs {
             Needs::HalfBesides(name) if !is_unstarted => Some(self.plan_move(name).await?),
             _ => None,
@@ -74,106 +67,45 @@ impl Control {
         if let Some(moving) = &moving {
             // Before the new key is made, since that works even if this then fails.
             moving
-                .require_known(|name| answers.contains_key(name))
+                .require_known(|name| heard.rosters.contains_key(name))
                 .context("nothing is changed")?;
         }
         let changed = change(self).await?;
 
         // First, since a repeat learns of them only from servers that have yet to be told.
-        let told = self.tell_old_machines(&before, &answers).await?;
-        let (mut unreached, after) = (self.spread().await?, self.roster()?);
+        let told = self.tell_old_machines(&before, &heard).await?;
+        let mut unreached = self.spread().await?;
         unreached.retain(|name| before.named(name).is_some());
-        let stays = |member: &&Member| after.admit(&member.key).is_some();
-        let only_admits = may_precede && before.members().iter().all(|it| stays(&it));
-        // Nobody takes a new authority's roster until it has ca.pem. `certificates use` sees to that.
-        if !(is_unstarted || only_admits && self.has_next_authority()?) {
-            // One of 0.3.0 takes no roster, and must count, or no upgrade could begin.
-            let has_it = |name: &str| {
-                !unreached.iter().any(|it| it == name) || matches!(answers.get(name), Some(None))
-            };
-            let advice = self.authority_advice()?;
-            let is_taken = self.require(needs, before.members().iter().filter(stays), has_it).await;
-            let knows = |name: &str| match before.named(name) {
-                Some(old) if !stays(&old) => told.iter().any(|it| it.key == old.key),
-                _ => !unreached.iter().any(|it| it == name),
-            };
-            is_taken.and(moving.map_or(Ok(()), |it| it.require_known(knows))).context(format!(
-                "the change is made in this folder, but may not be in force: run this again{advice}"
-            ))?;
-        }
+        let after = self.roster()?;
+        let knows = |name: &str| match before.named(name) {
+            Some(old) if after.admit(&old.key).is_none() => told.iter().any(|it| it.key == old.key),
+            _ => !unreached.iter().any(|it| it == name),
+        };
+        let is_known = moving.map_or(Ok(()), |it| it.require_known(knows));
+        is_known.context(
+            "the change is made in this folder, but may not be in force: run this again",
+        )?;
         Ok((changed, unreached))
     }
 
-    /// Gives the exchange's folder the newest roster that any server has. Fails if a server would
-    /// still refuse what is derived from that.
-    pub async fn catch_up(&self) -> Result<()> {
-        self.fetch_rosters().await.map(drop)
-    }
-
-    /// Also says whether any server runs, if only to refuse this folder's key or authority.
-    async fn fetch_rosters(&self) -> Result<(Answers, bool)> {
-        let folder = self.folder(EXCHANGE);
-        let transport = folder.transport(&**self.platform(), EXCHANGE)?;
-        let (authorities, servers) = (folder.authorities()?, servers(&transport));
-        let ask = async |peer: &Peer| (peer.name().to_owned(), ask_for_later(peer, 0).await);
-        let replies = join_all(servers.iter().map(ask)).await;
-        let is_any_running = replies.iter().any(|(_, it)| !it.as_ref().is_err_and(is_silence));
-        let answers = Answers::from_iter(replies.into_iter().filter_map(|(name, reply)| {
-            let edition = match reply {
-                Ok(Some(text)) => Some(SignedRoster::verify(&text, &authorities).ok()?),
-                Err(error) if error.status() != Some(StatusCode::NOT_FOUND) => return None,
-                Ok(None) | Err(_) => None,
-            };
-            Some((name, edition))
-        }));
-        let held =
-            Vec::from_iter(answers.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))));
-        let own = folder.signed_roster()?;
-        let later = held.iter().map(|(_, it)| it).filter(|it| it.follows(&own));
-        later.max_by_key(|it| it.number).map_or(Ok(()), |newest| folder.advance_roster(newest))?;
-
-        let own = folder.signed_roster()?;
-        let unknown = Vec::from_iter(held.iter().filter(|(_, it)| !own.follows(it)));
-        let Some((_, theirs)) = unknown.first() else { return Ok((answers, is_any_running)) };
-        let holders = Vec::from_iter(unknown.iter().map(|(name, _)| name.as_str())).join(", ");
-        ensure!(!theirs.follows(&own), "a later roster has turned up at {holders}: run this again");
-        bail!(
-            "this copy of the cluster folder is out of date: its roster was not derived from the \
-             one at {holders}, and they differ in [{}]. Use the newest copy, or put its \
-             roster.toml and trust.json over each one here, and a ledger node's signing keys in \
-             offline/, and make this copy's changes again. \
-             If it is those nodes that are wrong, stop them, give them {EXCHANGE}/roster.toml, \
-             and start them",
-            differences(&own.roster, &theirs.roster)
-        )
-    }
-
-    /// Fails unless `holds` is true of enough of the servers among `members`.
-    async fn require<'a>(
-        &self,
-        needs: Needs<'_>,
-        members: impl Iterator<Item = &'a Member>,
-        holds: impl Fn(&str) -> bool,
-    ) -> Result<()> {
-        let is_any_enough = matches!(needs, Needs::AnyServer | Needs::HalfBesides(_));
-        let counts = |it: &&Member| match is_any_enough {
-            true => it.address.is_some(),
-            false => it.role == Role::Ledger,
+    /// Fails if this folder may be a copy that has a copy of the anchor too.
+    async fn require_in_touch(&self, needs: Needs<'_>, heard: &Heard) -> Result<()> {
+        let roster = self.roster()?;
+        let counts = |it: &&Member| match needs {
+            Needs::Anchor | Needs::AnchorOnceStarted => it.role == Role::Ledger,
+            Needs::HalfBesides(_) | Needs::AnyServer => it.address.is_some(),
         };
-        let counted = Vec::from_iter(members.filter(counts).map(|it| it.name.clone()));
-        let holds = |name: &&String| holds(name) || self.runs_from_here(name);
-        let is_most = |names: &[String]| 2 * names.iter().filter(holds).count() > names.len();
-        let is_enough = match is_any_enough {
-            true => counted.is_empty() || counted.iter().any(|name| holds(&name)),
-            // The roster also lists those that were added and have never run.
-            false => {
-                is_most(&counted) || self.voters().await?.is_some_and(|voters| is_most(&voters))
-            }
-        };
-        let silent = Vec::from_iter(counted.iter().filter(|it| !holds(it)).map(String::as_str));
-        let needed = if is_any_enough { "some server" } else { "most ledger nodes" };
-        ensure!(is_enough, "it takes {needed}, and there is no word from {}", silent.join(", "));
-        Ok(())
+        let silent =
+            Vec::from_iter(roster.members().iter().filter(counts).map(|it| it.name.clone()));
+        let here = silent.iter().filter(|name| self.runs_from_here(name)).count();
+        let is_a_move = matches!(needs, Needs::HalfBesides(_) | Needs::AnyServer);
+        let is_home = 2 * here > silent.len() || (is_a_move && here > 0);
+        if is_home || silent.iter().any(|name| heard.rosters.contains_key(name)) {
+            return Ok(());
+        }
+        let stands_in = self.names_an_anchor()? && self.anchor()?.is_outside();
+        ensure!(stands_in, Refused::OutOfTouch { silent });
+        self.take_anchored_records().await.context(Refused::OutOfTouch { silent })
     }
 
     /// As a leader has confirmed them, if there is one.
@@ -208,10 +140,10 @@ impl Control {
     }
 
     /// Gives those that took the roster. Servers go on trying the others.
-    async fn tell_old_machines(&self, before: &Roster, answers: &Answers) -> Result<Vec<Member>> {
+    async fn tell_old_machines(&self, before: &Roster, heard: &Heard) -> Result<Vec<Member>> {
         let (folder, transport) = (self.folder(EXCHANGE), self.transport()?);
         let (edition, mut machines) = (folder.signed_roster()?, BTreeMap::new());
-        for former in answers.values().flatten().map(|it| &it.roster).chain([before]) {
+        for former in heard.rosters.values().flatten().map(|it| &it.roster).chain([before]) {
             let replaced = old_machines::replaced(&folder.as_dialled(former)?, &edition.roster);
             machines.extend(replaced.into_iter().map(|old| (old.key, old)));
         }
@@ -223,20 +155,4 @@ impl Control {
             .filter_map(|(old, is_told)| is_told.then_some(old))
             .collect())
     }
-}
-
-/// A handshake that fails on a key or a certificate is a word from a server.
-fn is_silence(error: &CallError) -> bool {
-    match error {
-        CallError::Unreachable(cause) => cause.kind() != ErrorKind::InvalidData,
-        CallError::TimedOut | CallError::Broken(_) => true,
-        CallError::Refused(_) | CallError::Malformed(_) => false,
-    }
-}
-
-/// The names of the members that are not the same in both.
-fn differences(one: &Roster, other: &Roster) -> String {
-    let names = one.members().iter().chain(other.members()).map(|member| member.name.as_str());
-    let names = BTreeSet::from_iter(names.filter(|name| one.named(name) != other.named(name)));
-    Vec::from_iter(names).join(", ")
 }

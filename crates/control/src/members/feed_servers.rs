@@ -14,21 +14,21 @@ use rootbook_client::status::status;
 use rootbook_io::{Retry, reached};
 use rootbook_rpc::{Role, Route, StatusCode};
 
-use crate::Control;
 use crate::members::can_stop::lacks_a_worker;
+use crate::{Control, NewServer};
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 impl Control {
     /// Lists a ledger node, and returns its name and folder. It votes once it runs and has caught up.
-    pub fn add_ledger(&self, at: &str, workers: &[String]) -> Result<(String, PathBuf)> {
-        self.add_server(Role::Ledger, at, None, false, workers)
+    pub async fn add_ledger(&self, at: &str, workers: &[String]) -> Result<(String, PathBuf)> {
+        self.add_server(NewServer::new(Role::Ledger, at), workers).await
     }
 
     /// Admits a relay, and returns its name and folder. Followers move to it once it has caught up.
-    pub fn add_relay(&self, at: &str) -> Result<(String, PathBuf)> {
-        self.add_server(Role::Relay, at, None, false, &[])
+    pub async fn add_relay(&self, at: &str) -> Result<(String, PathBuf)> {
+        self.add_server(NewServer::new(Role::Relay, at), &[]).await
     }
 
     /// Takes a ledger node's vote away, and then shuts it out. After a failure, call it again. Says
@@ -40,7 +40,7 @@ impl Control {
         // Only the log can say that one which the roster lacks has no vote.
         self.remove_voter(name, is_running.is_some(), &mut retry).await?;
         reached!("ledger remove: it has no vote, and is still listed");
-        self.shut_out(name).map(|()| is_running == Some(true))
+        self.shut_out(name).await.map(|()| is_running == Some(true))
     }
 
     /// Like [`Self::remove_ledger`].
@@ -48,7 +48,7 @@ impl Control {
         let _in_turn = self.lock_for_removal()?;
         let mut retry = Retry::every(RETRY_PAUSE).within(patience);
         let is_running = self.until_spare(name, Role::Relay, &mut retry).await?;
-        self.shut_out(name).map(|()| is_running == Some(true))
+        self.shut_out(name).await.map(|()| is_running == Some(true))
     }
 
     /// Gives whether the node is running, or `None` if an earlier run has taken it off the roster.
@@ -81,7 +81,7 @@ impl Control {
 
     async fn remove_voter(&self, name: &str, is_listed: bool, retry: &mut Retry) -> Result<()> {
         // A node that has lost its vote must also leave the roster.
-        self.require_authority()?;
+        self.require_signer()?;
         let transport = self.admin_transport()?;
         loop {
             let calls = transport.peers(Role::Ledger).into_iter().map(|peer| {
@@ -114,10 +114,10 @@ impl Control {
     }
 
     /// The others keep their order, by which followers are dealt to relays.
-    fn shut_out(&self, name: &str) -> Result<()> {
-        let _alone = self.lock()?;
+    async fn shut_out(&self, name: &str) -> Result<()> {
+        let _alone = self.begin_change()?;
         let old = self.roster()?;
         let members = old.members().iter().filter(|it| it.name != name && it.head() != Some(name));
-        self.publish(&old.with_members(members.cloned().collect())?, &self.trust()?)
+        self.publish(&old.with_members(members.cloned().collect())?, &self.trust()?).await
     }
 }

@@ -70,8 +70,9 @@ impl Control {
 
     /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then
     /// shut out, so that one voter can never be in two places.
-    pub fn move_node(&self, name: &str, to: &str) -> Result<()> {
-        let _alone = self.lock_if_up_to_date()?;
+    pub async fn move_node(&self, name: &str, to: &str) -> Result<()> {
+        let _alone = self.begin_checked_change()?;
+        self.require_signer()?;
         let (host, port) = parse_address(to)?;
         let mut members = self.roster()?.members().to_vec();
         let address = Some(address(host, port));
@@ -87,6 +88,10 @@ impl Control {
         (member.key, member.address) = (key.public(), address);
 
         let folder = self.folder(name);
+        ensure!(
+            folder.has(crate::folder::CONFIG)?,
+            "{name}'s folder is not here: add another node with `add --invite`, and remove {name}"
+        );
         let has_store = uses_store(member.role);
         if has_store {
             self.require_store_in_reach_of(host)?;
@@ -99,6 +104,6 @@ impl Control {
         (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
         folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;
         config.write(&folder)?;
-        self.publish(&self.roster()?.with_members(members)?, &self.trust()?)
+        self.publish(&self.roster()?.with_members(members)?, &self.trust()?).await
     }
 }

@@ -5,9 +5,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_admin::addresses::{address, parse_address};
 use rootbook_admin::cluster::EXCHANGE;
+use rootbook_admin::config::Config;
 use rootbook_admin::identity::add_member;
+use rootbook_admin::invitation::{InvitedServer, Pass, Token};
+use rootbook_admin::own_keys::public_port_key;
 use rootbook_io::reached;
-use rootbook_protocol::SliceRange;
+use rootbook_protocol::{Digest, SigningKey, SliceRange};
 use rootbook_rpc::{Member, Part, Role, Roster};
 
 use crate::Control;
@@ -19,18 +22,84 @@ use crate::founding::plan::MOST_PROVERS;
 const MOST_LEDGERS: u16 = 9;
 const MOST_RELAYS: u16 = 200;
 
+/// How long a token is good for.
+const INVITATION_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// A ledger node, relay or proof server that is to be added.
+#[derive(Clone, Copy)]
+pub struct NewServer<'a> {
+    pub role: Role,
+    /// A proof server's users get the port after this.
+    pub at: &'a str,
+    pub slices: Option<SliceRange>,
+    pub behind_proxy: bool,
+}
+
+impl<'a> NewServer<'a> {
+    pub fn new(role: Role, at: &'a str) -> Self {
+        Self { role, at, slices: None, behind_proxy: false }
+    }
+}
+
 impl Control {
-    /// Returns its name and folder. If that very server is listed already, it only finishes handing
-    /// the roster out. A proof server's users get the port after `at`.
-    pub(crate) fn add_server(
+    /// Lists it, and gives the token from which its own machine makes its folder.
+    pub async fn invite(&self, server: NewServer<'_>) -> Result<Token> {
+        let _alone = self.begin_checked_change()?;
+        let old = self.roster()?;
+        let placement = self.place_server(server, &old)?;
+        require_room(&old, &placement).context("if that one's token is lost, remove it first")?;
+        let mut pass = Pass {
+            random: Digest(self.platform().random()),
+            until_ms: self.platform().clock().unix_ms() + INVITATION_MS,
+            anchor: self.store_section()?.anchor_id().nonce,
+            endorsements: Vec::new(),
+        };
+        let key = pass.first_key(&self.secret()?);
+        if server.role == Role::Ledger {
+            let endorse = |signing: &SigningKey| signing.sign(&Pass::to_endorse(&key));
+            pass.endorsements = self.endorsing_keys()?.iter().map(endorse).collect();
+        }
+        let new = placement.member(&key);
+        let config = Config {
+            store: Some(self.store_section()?),
+            ..placement.config(None, self.max_rows()?)
+        };
+        let has_https = server.role == Role::Prover && placement.needs_public_tls();
+        let for_users = has_https.then(|| self.credentials_for(&new, &public_port_key(&key)));
+        let invited = InvitedServer {
+            pass,
+            config: toml::to_string(&config)?,
+            certificate: self.credentials_for(&new, &key)?.certificate_pem,
+            public_certificate: for_users.transpose()?.map(|issued| issued.certificate_pem),
+        };
+        if has_https {
+            self.vouch_for_public_ports(&old)?;
+        }
+        let mut members = old.members().to_vec();
+        add_member(&mut members, new);
+        self.publish(&old.with_members(members)?, &self.trust()?).await?;
+        let ledger_nodes = old.with_role(Role::Ledger).cloned().collect();
+        self.token(&placement.name, ledger_nodes, Some(invited))
+    }
+
+    /// For an auditor that is enrolled. It holds no secret.
+    pub fn auditors_token(&self, name: &str) -> Result<Token> {
+        self.token(name, self.roster()?.feed_servers().take(5).cloned().collect(), None)
+    }
+
+    fn token(
         &self,
-        role: Role,
-        at: &str,
-        slices: Option<SliceRange>,
-        behind_proxy: bool,
-        workers: &[String],
-    ) -> Result<(String, PathBuf)> {
-        let _alone = self.lock_if_up_to_date()?;
+        name: &str,
+        servers: Vec<Member>,
+        server: Option<InvitedServer>,
+    ) -> Result<Token> {
+        let newest = self.records().newest()?.context("run `rootbook upgrade` first")?;
+        let authorities = newest.record().authorities.clone();
+        Ok(Token { name: name.to_owned(), authorities, servers, record: newest.digest(), server })
+    }
+
+    fn place_server(&self, server: NewServer<'_>, roster: &Roster) -> Result<Placement> {
+        let NewServer { role, at, slices, behind_proxy } = server;
         let (host, port) = parse_address(at)?;
         let public_port = match role {
             Role::Prover => Some(port.checked_add(1).context("there is no next port for users")?),
@@ -38,9 +107,9 @@ impl Control {
         };
         self.check_range(slices)?;
         self.require_store_in_reach_of(host)?;
-        let (old, trust, share) = (self.roster()?, self.trust()?, self.share_of_new_node(host)?);
-        let placement = Placement {
-            name: self.free_name(role, &old)?,
+        let share = self.share_of_new_node(host)?;
+        Ok(Placement {
+            name: self.free_name(role, roster)?,
             role,
             host: host.to_owned(),
             port: Some(port),
@@ -49,12 +118,26 @@ impl Control {
             part: slices.map(|slices| Part { slices, of: None }),
             share,
             memory_share: share,
-        };
+        })
+    }
+
+    /// Returns its name and folder. If that very server is listed already, it only finishes handing
+    /// the record out.
+    pub async fn add_server(
+        &self,
+        server: NewServer<'_>,
+        workers: &[String],
+    ) -> Result<(String, PathBuf)> {
+        let _alone = self.begin_checked_change()?;
+        let NewServer { role, at, .. } = server;
+        let old = self.roster()?;
+        let trust = self.trust()?;
+        let placement = self.place_server(server, &old)?;
         let key = self.platform().new_key();
         let new = placement.member(&key);
         let is_same =
             |it: &&Member| **it == Member { name: it.name.clone(), key: it.key, ..new.clone() };
-        if let Some(Member { name, .. }) = old.members().iter().find(is_same) {
+        if let Some(Member { name, key, .. }) = old.members().iter().find(is_same) {
             let has = old.workers_of(name).map(|worker| worker.address.clone());
             let wanted = workers
                 .iter()
@@ -63,7 +146,16 @@ impl Control {
                 has.eq(wanted),
                 "{name} is at {at} already, with other workers: change those with `ledger split` or `ledger unsplit`"
             );
-            return self.publish(&old, &trust).map(|()| (name.clone(), self.folder(name).path));
+            // An earlier run's record may have reached the anchor after a later run replaced the folder.
+            let own = self.folder(name).key(folder::KEY).map_or(*key, |own| own.public());
+            ensure!(
+                old.admit(&own).is_some(),
+                "{name} is at {at} already, with another key than its folder here: remove it, and add it again"
+            );
+            return self
+                .publish(&old, &trust)
+                .await
+                .map(|()| (name.clone(), self.folder(name).path));
         }
         require_room(&old, &placement)?;
         let mut members = old.members().to_vec();
@@ -86,7 +178,7 @@ impl Control {
         if role == Role::Prover && placement.needs_public_tls() {
             self.vouch_for_public_ports(&old)?;
         }
-        self.publish(&roster, &trust).map(|()| (placement.name, path))
+        self.publish(&roster, &trust).await.map(|()| (placement.name, path))
     }
 
     /// The first that no member has had.

@@ -1,77 +1,74 @@
-//! Keeps a trust file or roster that was put back from an old copy from being handed to everybody.
+//! Keeps an old copy of the cluster folder from becoming the first control record.
+//!
+//! A cluster of an earlier release has none until its first change, so only the copies of its files can tell.
 
-use std::fs::File;
+use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rootbook_admin::cluster::{EXCHANGE, ISSUER};
-use rootbook_admin::requirements::general_requirement;
 use rootbook_client::folder::SignedRoster;
 use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
 use rootbook_rpc::Roster;
 
 use crate::Control;
+use crate::catching_up::Heard;
 use crate::folder::{ROSTER, TRUST};
 
 impl Control {
     /// The members' copies and the one in the roster, by file. One that cannot be read is in force
     /// nowhere, and the next change is what mends it.
-    pub(crate) fn copies_of_trust(&self, roster: &Roster) -> Vec<(String, Trust)> {
-        self.copies_of_trust_under(self.folder(EXCHANGE).signed_roster().ok().as_ref(), roster)
-    }
-
-    fn copies_of_trust_under(
-        &self,
-        edition: Option<&SignedRoster>,
-        roster: &Roster,
-    ) -> Vec<(String, Trust)> {
+    fn copies_of_trust(&self, edition: &SignedRoster, roster: &Roster) -> Vec<(String, Trust)> {
         let names = roster.members().iter().map(|member| member.name.as_str()).chain([ISSUER]);
         let copy = |name: &str| Some((format!("{name}/{TRUST}"), self.folder(name).trust().ok()?));
-        let signed = edition
-            .and_then(SignedRoster::trust)
-            .map(|trust| (format!("{EXCHANGE}/{ROSTER}"), trust));
+        let signed = edition.trust().map(|trust| (format!("{EXCHANGE}/{ROSTER}"), trust));
         names.filter(|name| *name != EXCHANGE).filter_map(copy).chain(signed).collect()
     }
 
-    /// For a change that writes keys or folders before it publishes, and must be refused first.
-    pub(crate) fn lock_if_up_to_date(&self) -> Result<File> {
-        let alone = self.lock()?;
-        self.require_up_to_date(&self.roster()?, &self.trust()?).map(|()| alone)
-    }
-
-    pub fn require_up_to_date(&self, roster: &Roster, trust: &Trust) -> Result<()> {
-        self.require_up_to_date_but_for(roster, trust, None)
-    }
-
-    /// `require` is the number of cosigners that the operator has just asked for.
-    pub(super) fn require_up_to_date_but_for(
-        &self,
-        roster: &Roster,
-        trust: &Trust,
-        require: Option<usize>,
-    ) -> Result<()> {
-        self.require_up_to_date_under(
-            &self.folder(EXCHANGE).signed_roster()?,
-            roster,
-            trust,
-            require,
+    /// Fails if a server would refuse what is derived from the exchange's roster.
+    pub(crate) fn require_unrecorded_roster_current(&self, heard: &Heard) -> Result<()> {
+        if self.records().newest()?.is_some() {
+            return Ok(());
+        }
+        let own = self.folder(EXCHANGE).signed_roster()?;
+        let held = heard.rosters.iter().filter_map(|(name, it)| Some((name, it.as_ref()?)));
+        let unknown = Vec::from_iter(held.filter(|(_, it)| !own.follows(it)));
+        let Some((_, theirs)) = unknown.first() else { return Ok(()) };
+        let holders = Vec::from_iter(unknown.iter().map(|(name, _)| name.as_str())).join(", ");
+        ensure!(!theirs.follows(&own), "a later roster has turned up at {holders}: run this again");
+        bail!(
+            "this copy of the cluster folder is out of date: its roster was not derived from the \
+             one at {holders}, and they differ in [{}]. Use the newest copy, or put its \
+             roster.toml and trust.json over each one here, and a ledger node's signing keys in \
+             offline/, and make this copy's changes again. \
+             If it is those nodes that are wrong, stop them, give them {EXCHANGE}/roster.toml, \
+             and start them",
+            differences(&own.roster, &theirs.roster)
         )
+    }
+
+    /// `roster` and `trust` are what is about to be published.
+    pub fn require_unrecorded_folder_current(&self, roster: &Roster, trust: &Trust) -> Result<()> {
+        self.require_current_under(&self.folder(EXCHANGE).signed_roster()?, roster, trust)
     }
 
     /// As if the folder had `edition`. Only that comes from the servers, so only its trust file shows
     /// that the whole folder is old.
-    pub fn require_up_to_date_under(
+    pub fn require_current_under(
         &self,
         edition: &SignedRoster,
         roster: &Roster,
         trust: &Trust,
-        require: Option<usize>,
     ) -> Result<()> {
-        let copies = self.copies_of_trust_under(Some(edition), roster);
+        if self.records().newest()?.is_some() {
+            return Ok(());
+        }
+        let own = self.trust()?;
+        let copies = self.copies_of_trust(edition, roster);
         let lost_key = copies.into_iter().find_map(|(file, copy)| {
             Some(format!("{file} says of the key {}", undone(&copy, trust, roster)?))
         });
         let lost_terms = edition.trust().and_then(|published| {
-            let what = changed_terms(published, trust, require)?;
+            let what = changed_terms(&published, &own).filter(|_| published != *trust)?;
             Some(format!("{EXCHANGE}/{ROSTER} says of {what}"))
         });
         if let Some(lost) = lost_key.or(lost_terms) {
@@ -83,7 +80,7 @@ impl Control {
             );
         }
         let later = self.later_copy(roster, edition);
-        if let Some((name, _)) = later.filter(|(_, copy)| copy.roster != *roster) {
+        if let Some((name, _)) = later {
             bail!(
                 "{name}/roster.toml has a change that {EXCHANGE}/roster.toml lacks, so that is an old \
                  copy: put the newest in the place of both"
@@ -100,6 +97,21 @@ impl Control {
         }
         Ok(())
     }
+
+    /// The newest copy in a member's folder, with that member, of those that `own` does not follow.
+    fn later_copy(&self, roster: &Roster, own: &SignedRoster) -> Option<(String, SignedRoster)> {
+        let names = roster.members().iter().map(|member| &member.name);
+        let copies =
+            names.filter_map(|name| Some((name.clone(), self.folder(name).signed_roster().ok()?)));
+        copies.filter(|(_, copy)| !own.follows(copy)).max_by_key(|(_, copy)| copy.number)
+    }
+}
+
+/// The names of the members that are not the same in both.
+fn differences(one: &Roster, other: &Roster) -> String {
+    let names = one.members().iter().chain(other.members()).map(|member| member.name.as_str());
+    let names = BTreeSet::from_iter(names.filter(|name| one.named(name) != other.named(name)));
+    Vec::from_iter(names).join(", ")
 }
 
 /// A key whose listing, ending or merging under one name is in `old`, and would be lost with `new`.
@@ -123,12 +135,9 @@ fn undone(old: &Trust, new: &Trust, roster: &Roster) -> Option<PublicKey> {
     ledger_key.map(|was| was.key).or(auditor.map(|was| was.key))
 }
 
-/// What `new` changes, unasked, in which cosignatures a receipt needs. Demands rise and fall, so
+/// What `new` changes in which cosignatures a receipt needs. Demands rise and fall, so
 /// nothing tells an older one from a newer, and every difference counts.
-fn changed_terms(mut published: Trust, new: &Trust, require: Option<usize>) -> Option<String> {
-    if let (Some(general), Some(at_least)) = (general_requirement(&mut published), require) {
-        general.at_least = at_least;
-    }
+fn changed_terms(published: &Trust, new: &Trust) -> Option<String> {
     if published.require != new.require {
         return Some("the cosigners that a receipt needs".into());
     }

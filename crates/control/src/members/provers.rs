@@ -6,29 +6,29 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_protocol::SliceRange;
 use rootbook_rpc::Role;
 
-use crate::Control;
+use crate::{Control, NewServer};
 
 impl Control {
     /// Admits a proof server, and returns its name and folder. `at` is its members' port, and
     /// users get the next. Others route to it as soon as it has caught up.
-    pub fn add_prover(
+    pub async fn add_prover(
         &self,
         at: &str,
         slices: Option<SliceRange>,
         behind_proxy: bool,
     ) -> Result<(String, PathBuf)> {
-        self.add_server(Role::Prover, at, slices, behind_proxy, &[])
+        self.add_server(NewServer { role: Role::Prover, at, slices, behind_proxy }, &[]).await
     }
 
     /// Shuts a proof server out, unless that would leave some slice with no other.
-    pub fn remove_prover(&self, name: &str) -> Result<()> {
-        self.withdraw_prover(name, false)
+    pub async fn remove_prover(&self, name: &str) -> Result<()> {
+        self.withdraw_prover(name, false).await
     }
 
     /// [`Self::remove_prover`]. If its key `was_stolen`, no statement that it signed holds any more.
-    pub fn withdraw_prover(&self, name: &str, was_stolen: bool) -> Result<()> {
+    pub async fn withdraw_prover(&self, name: &str, was_stolen: bool) -> Result<()> {
         let _in_turn = self.lock_for_removal()?;
-        let _alone = self.lock()?;
+        let _alone = self.begin_change()?;
         let old = self.roster()?;
         let prover = old.named(name).cloned().or_else(|| self.former_member(name));
         let prover = prover.filter(|member| member.role == Role::Prover);
@@ -41,6 +41,7 @@ impl Control {
             bail!("no proof server would hold slices {gap}; add another first");
         }
         self.publish(&roster, &self.trust_without_delegates(if was_stolen { &keys } else { &[] })?)
+            .await
     }
 
     pub(crate) fn check_range(&self, range: Option<SliceRange>) -> Result<()> {

@@ -1,21 +1,21 @@
-//! The one way in which a roster changes: it is signed here, and pushed to those who listen.
+//! Publishing members and a trust file: they go into the next control record, with a new edition of
+//! the roster, and are pushed to those who listen.
 //!
-//! Everybody else, and whoever was down, [fetches it](crate::membership) from them.
+//! Everybody else, and whoever was down, [fetches them](crate::membership) from those.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::future::join_all;
-use rootbook_admin::cluster::{EXCHANGE, ISSUER};
-use rootbook_io::reached;
-use rootbook_protocol::{SigningKey, Trust};
-use rootbook_rpc::{ADMIN, Member, Peer, Roster, Route, Transport};
+use rootbook_admin::cluster::EXCHANGE;
+use rootbook_client::folder::SignedRoster;
+use rootbook_protocol::{SignedHeader, SigningKey, Trust};
+use rootbook_rpc::{CallError, Member, Peer, Roster, Route, StatusCode, Transport};
 
 use crate::Control;
-use crate::files::{self, Readers};
-use crate::folder::{self, Folder};
+use crate::folder::Folder;
 use crate::membership::servers;
-use rootbook_client::folder::SignedRoster;
+use crate::records::push_records;
 
 /// A push is answered after a sync.
 const PUSH_PATIENCE: Duration = Duration::from_secs(3);
@@ -28,105 +28,58 @@ const LEAP_MS: u64 = 24 * 60 * MINUTE_MS;
 const LEAST_STEP_MS: u64 = 1000;
 
 impl Control {
-    /// Pushes the exchange's roster to every server, and gives those that have not taken it.
+    /// Pushes the newest record and roster to every server, and gives those that have not taken them.
     pub async fn spread(&self) -> Result<Vec<String>> {
-        Ok(push(&self.transport()?, &self.folder(EXCHANGE).signed_roster()?).await)
+        push(&self.transport()?, &self.folder(EXCHANGE)).await
     }
 
-    /// Writes both to every member's folder that is here. The exchange's trust file follows the
-    /// others', so that an unfinished change shows as not made.
-    pub fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
-        self.publish_requiring(roster, trust, None)
+    /// The caller has [begun a change](Self::begin_change).
+    pub async fn publish(&self, roster: &Roster, trust: &Trust) -> Result<()> {
+        self.enact(self.draft(roster, trust)?).await
     }
 
-    /// [`Self::publish`], for a command whose `--require` has gone into `trust`.
-    pub(super) fn publish_requiring(
-        &self,
-        roster: &Roster,
-        trust: &Trust,
-        require: Option<usize>,
-    ) -> Result<()> {
-        self.require_up_to_date_but_for(roster, trust, require)?;
-        self.write_out(&self.signed(roster, Some(trust))?, trust)
+    /// [`Self::publish`], with the trust file as it is. The roster tells the proof servers of the one to come.
+    pub(crate) async fn announce(&self, roster: &Roster, coming: &Trust) -> Result<()> {
+        let mut draft = self.draft(roster, &self.trust()?)?;
+        let own = self.folder(EXCHANGE).signed_roster()?;
+        draft.record.roster_file = self.next_edition(&own, roster, coming)?.text;
+        self.enact(draft).await
     }
 
     /// [`Self::publish`], for a restore, whose log begins at the edition. That is a new one even if
     /// the roster is the same, since a log may have begun at the newest.
-    pub fn publish_for_new_log(
+    pub async fn publish_for_new_log(&self, roster: &Roster, last_batch_ms: u64) -> Result<()> {
+        let trust = self.trust()?;
+        let mut draft = self.draft(roster, &trust)?;
+        let own = self.folder(EXCHANGE).signed_roster()?;
+        let number = edition_for_new_log(own.number, last_batch_ms, draft.record.time_ms);
+        draft.record.roster_file = self.sign_after(&own, number, roster, &trust)?.text;
+        self.enact_anew(draft).await
+    }
+
+    /// [`Self::publish`], for a trust file that retires signing keys. The roster lists them for those
+    /// who have only the published file.
+    pub(crate) async fn publish_retired_keys(
         &self,
+        trust: &Trust,
+        in_force: &SigningKey,
+        handover: SignedHeader,
+    ) -> Result<()> {
+        let own = self.folder(EXCHANGE).signed_roster()?.listing_retired_keys(trust, in_force)?;
+        let mut draft = self.draft(&own.roster, trust)?;
+        draft.record.roster_file = self.next_edition(&own, &own.roster, trust)?.text;
+        draft.record.handover = Some(handover);
+        self.enact(draft).await
+    }
+
+    pub(crate) fn next_edition(
+        &self,
+        newest: &SignedRoster,
         roster: &Roster,
         trust: &Trust,
-        last_batch_ms: u64,
-    ) -> Result<()> {
-        self.require_up_to_date(roster, trust)?;
-        let newest = self.newest_edition(roster)?;
-        let now_ms = self.platform().clock().unix_ms();
-        let number = edition_for_new_log(newest.number, last_batch_ms, now_ms);
-        self.write_out(&self.sign_after(&newest, number, roster, Some(trust))?, trust)
-    }
-
-    /// [`Self::publish`], for a trust file that retires signing keys. The roster takes them up first,
-    /// so that no kill leaves them in neither file.
-    pub(crate) fn publish_retired_keys(&self, trust: &Trust, in_force: &SigningKey) -> Result<()> {
-        let roster = self.roster()?;
-        self.require_up_to_date(&roster, trust)?;
-        let newest = self.newest_edition(&roster)?;
+    ) -> Result<SignedRoster> {
         let number = next_edition(newest.number, self.platform().clock().unix_ms());
-        let edition = newest.sign_retired_keys(trust, in_force, number, self.authority()?.key())?;
-        self.hand_out(&edition)?;
-        self.publish(&roster, trust)
-    }
-
-    fn write_out(&self, edition: &SignedRoster, trust: &Trust) -> Result<()> {
-        let authorities = self.folder(EXCHANGE).authorities()?;
-        // It is about to replace everybody's.
-        ensure!(
-            edition.is_signed_by(&authorities),
-            "{EXCHANGE}/ca.pem lacks the authority of ca-key.pem: copy it from a node's folder"
-        );
-        for folder in self.other_folders(&edition.roster)? {
-            folder.write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
-            folder.write_trust(trust)?;
-        }
-        if edition.roster.has_admin() && self.folder(ADMIN).is_there()? {
-            self.folder(ADMIN).write(folder::AUTHORITY, &authorities, Readers::Anyone)?;
-        }
-        if self.folder(ISSUER).is_there()? {
-            self.folder(ISSUER).write_trust(trust)?;
-        }
-        self.update_earlier_trust(trust)?;
-        // Until the roster lists them, this file is where commands find the retired keys.
-        match edition.lists_retired_keys(trust) {
-            true => self.top().write_trust(&trust.without_retired_signers())?,
-            false => self.top().write_trust(trust)?,
-        }
-        self.hand_out(edition)
-    }
-
-    /// The exchange's copy goes first. Any other may spread at once, and cannot be taken back.
-    pub(crate) fn hand_out(&self, edition: &SignedRoster) -> Result<()> {
-        self.folder(EXCHANGE).write_roster(edition)?;
-        reached!("roster: only the exchange has the new one");
-        let folders = self.other_folders(&edition.roster)?;
-        folders.iter().try_for_each(|folder| folder.write_roster(edition))
-    }
-
-    /// The newest edition if that says the same, or else the next. With no `trust`, that stays.
-    pub fn signed(&self, roster: &Roster, trust: Option<&Trust>) -> Result<SignedRoster> {
-        let (newest, authorities) =
-            (self.newest_edition(roster)?, self.folder(EXCHANGE).authorities()?);
-        let trust = trust.cloned().or_else(|| newest.trust());
-        if newest.roster == *roster && newest.trust() == trust && newest.is_signed_by(&authorities)
-        {
-            return Ok(newest);
-        }
-        let number = next_edition(newest.number, self.platform().clock().unix_ms());
-        self.sign_after(&newest, number, roster, trust.as_ref())
-    }
-
-    fn newest_edition(&self, roster: &Roster) -> Result<SignedRoster> {
-        let own = self.folder(EXCHANGE).signed_roster()?;
-        Ok(self.later_copy(roster, &own).map_or(own, |(_, copy)| copy))
+        self.sign_after(newest, number, roster, trust)
     }
 
     fn sign_after(
@@ -134,23 +87,11 @@ impl Control {
         newest: &SignedRoster,
         number: u64,
         roster: &Roster,
-        trust: Option<&Trust>,
+        trust: &Trust,
     ) -> Result<SignedRoster> {
         // The newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
         let authority = self.authority().context("only the authority can sign a roster")?;
-        SignedRoster::sign_with(roster, trust, number, Some(newest), authority.key())
-    }
-
-    /// The newest copy in a member's folder, with that member, of those that `own` does not follow.
-    pub(crate) fn later_copy(
-        &self,
-        roster: &Roster,
-        own: &SignedRoster,
-    ) -> Option<(String, SignedRoster)> {
-        let names = roster.members().iter().map(|member| &member.name);
-        let copies =
-            names.filter_map(|name| Some((name.clone(), self.folder(name).signed_roster().ok()?)));
-        copies.filter(|(_, copy)| !own.follows(copy)).max_by_key(|(_, copy)| copy.number)
+        SignedRoster::sign_with(roster, Some(trust), number, Some(newest), authority.key())
     }
 
     /// As its own folder lists it. Nothing rewrites that once it is removed, so a removal that was cut
@@ -158,31 +99,30 @@ impl Control {
     pub(crate) fn former_member(&self, name: &str) -> Option<Member> {
         self.folder(name).roster().ok()?.named(name).cloned()
     }
-
-    /// The administrator goes by the exchange's roster, and so has no copy that could differ.
-    fn other_folders(&self, roster: &Roster) -> Result<Vec<Folder>> {
-        let has_own_copy = |it: &&Member| it.name != EXCHANGE && !it.is_admin();
-        let mut folders = Vec::new();
-        for member in roster.members().iter().filter(has_own_copy) {
-            let folder = self.folder(&member.name);
-            folders.extend(files::is_there(&folder.path)?.then_some(folder));
-        }
-        Ok(folders)
-    }
 }
 
-/// Gives the servers that have not taken it.
-pub async fn push(transport: &Transport, edition: &SignedRoster) -> Vec<String> {
+/// Offers the records and the roster in `folder`, and gives the servers that have not taken them.
+pub async fn push(transport: &Transport, folder: &Folder) -> Result<Vec<String>> {
+    let edition = folder.signed_roster()?;
+    let records = folder.records();
+    let has_records = records.due()? > 0;
     let offer = async |peer: Peer| {
+        // One of an earlier release has no such route. It takes the roster alone, as does one that
+        // cannot write its folder.
+        let pushed = if has_records { push_records(&peer, &records).await } else { Ok(()) };
+        let refusal = match pushed {
+            Err(CallError::TimedOut) => return Some(peer.name().to_owned()),
+            pushed => pushed.err().filter(|it| it.status() != Some(StatusCode::NOT_FOUND)),
+        };
         let call = peer
             .post(Route::OfferRoster.path(), edition.text.clone())
             .repeatable()
             .timeout(PUSH_PATIENCE);
-        let error = call.send().await.err()?;
-        tracing::debug!(%error, peer = peer.name(), "the roster was not taken");
+        let error = call.send().await.err().or(refusal)?;
+        tracing::debug!(%error, peer = peer.name(), "the change was not taken");
         Some(peer.name().to_owned())
     };
-    join_all(servers(transport).into_iter().map(offer)).await.into_iter().flatten().collect()
+    Ok(join_all(servers(transport).into_iter().map(offer)).await.into_iter().flatten().collect())
 }
 
 /// By the clock, so that two copies of a folder give no two editions one number.

@@ -54,14 +54,14 @@ impl Control {
             }
         }
 
-        let _alone = self.lock_if_up_to_date()?;
+        let _alone = self.begin_checked_change()?;
         let old = self.roster()?;
         let sets = old.worker_sets(head);
         let in_use = sets.iter().find(|set| !at.is_empty() && are_ready(set, &nodes));
         let (replaced, mut members) = without_other_workers(&old, head, in_use);
         let placements = self.place_workers(head, at, &members)?;
         let workers = self.write_workers(placements, &mut members)?;
-        self.publish(&old.with_members(members)?, &self.trust()?)?;
+        self.publish(&old.with_members(members)?, &self.trust()?).await?;
         Ok(Split { workers, replaced, in_use: in_use.is_some() })
     }
 
@@ -71,7 +71,11 @@ impl Control {
         let (roster, here) = (self.roster()?, self.nodes()?);
         let mut sets = roster.worker_sets(head);
         let Some(newest) = sets.pop() else {
-            return if at.is_empty() { self.resume_unsplit(head).map(Some) } else { Ok(None) };
+            return if at.is_empty() {
+                self.resume_unsplit(head).await.map(Some)
+            } else {
+                Ok(None)
+            };
         };
         let wanted =
             at.iter().map(|at| parse_address(at).ok().map(|(host, port)| address(host, port)));
@@ -87,13 +91,13 @@ impl Control {
         if are_ready(&newest, &nodes) {
             return Ok(None);
         }
-        let _alone = self.lock_if_up_to_date()?;
-        self.publish(&self.roster()?, &self.trust()?)?;
+        let _alone = self.begin_checked_change()?;
+        self.publish(&self.roster()?, &self.trust()?).await?;
         Ok(Some(Split { workers, replaced: Vec::new(), in_use: !sets.is_empty() }))
     }
 
     /// The roster has no workers of `head`. If an earlier run took them off, this finishes handing it out.
-    fn resume_unsplit(&self, head: &str) -> Result<Split> {
+    async fn resume_unsplit(&self, head: &str) -> Result<Split> {
         let mut replaced = Vec::new();
         for entry in fs::read_dir(self.path())? {
             let former = entry?.file_name().to_str().and_then(|name| self.former_member(name));
@@ -101,15 +105,15 @@ impl Control {
         }
         ensure!(!replaced.is_empty(), "{head} is not split");
         replaced.sort();
-        let _alone = self.lock_if_up_to_date()?;
-        self.publish(&self.roster()?, &self.trust()?)?;
+        let _alone = self.begin_checked_change()?;
+        self.publish(&self.roster()?, &self.trust()?).await?;
         Ok(Split { workers: Vec::new(), replaced, in_use: false })
     }
 
     /// Shuts out the old workers of `head` once it works with its new ones, and names them.
     pub async fn finish_split(&self, head: &str) -> Result<Vec<String>> {
         let nodes = status(&self.transport()?).await.nodes;
-        let _alone = self.lock_if_up_to_date()?;
+        let _alone = self.begin_checked_change()?;
         let old = self.roster()?;
         let newest = old.worker_sets(head).pop();
         let newest = newest.with_context(|| format!("{head} has no workers"))?;
@@ -118,7 +122,7 @@ impl Control {
             "{head} is not yet working with its new workers: start them, restart it, and wait"
         );
         let (replaced, members) = without_other_workers(&old, head, Some(&newest));
-        self.publish(&old.with_members(members)?, &self.trust()?).map(|()| replaced)
+        self.publish(&old.with_members(members)?, &self.trust()?).await.map(|()| replaced)
     }
 
     /// Writes their folders, and adds them to `members`.

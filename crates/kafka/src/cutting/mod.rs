@@ -16,6 +16,7 @@ mod draft;
 mod event;
 mod held;
 mod item;
+mod limited;
 mod merge;
 mod places;
 mod skips;
@@ -27,7 +28,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use rootbook_exchange::{Flows, Note, Row, Shortfall};
+use rootbook_exchange::{Flows, Note, Reason, Row, Shortfall};
 
 pub use cut::{Cut, PartitionCut};
 use draft::Draft;
@@ -41,6 +42,8 @@ pub use skips::{Skip, Skips};
 pub use stop::Stop;
 use window::Window;
 
+/// How often a batch closes, even with no events, so that a standby can tell that all is well.
+pub const PERIOD: Duration = Duration::from_millis(500);
 /// With [`MOST_REPEAT_RUNS`], this leaves a note room for over a thousand held events.
 pub const MOST_PARTITIONS: usize = 256;
 /// A batch with this many separate runs of repeats is full.
@@ -65,6 +68,15 @@ pub struct Settings {
 pub enum Room {
     Left,
     Full,
+}
+
+/// What is left of a batch that broke a limit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Limited {
+    /// Fewer events, which may pass.
+    Narrowed,
+    /// The same rows, which only an approval lets pass. They may be those of one `event`.
+    Awaits { event: Option<Skip> },
 }
 
 /// What a saved batch did.
@@ -92,6 +104,8 @@ pub struct Cutter {
     untried_batches: u64,
     /// Whether any event has come since then.
     has_news: bool,
+    /// A held event that breaks a limit. Its credit is saved, and the next batch has nothing else.
+    goes_alone: Option<Place>,
 }
 
 impl Cutter {
@@ -106,6 +120,7 @@ impl Cutter {
             draft: Draft::default(),
             untried_batches: 0,
             has_news: true,
+            goes_alone: None,
         };
         cutter.add_partitions(cutter.cut.partitions.len());
         cutter
@@ -214,6 +229,9 @@ impl Cutter {
         if self.queues.iter().zip(&self.cut.partitions).any(|(queue, cut)| queue.read_to < cut.to) {
             return Ok(Room::Left);
         }
+        if self.goes_alone.is_some() {
+            return Ok(Room::Full);
+        }
         let held_rows: usize = self.holds.values().map(|held| held.event().row_count()).sum();
         let room = most_rows - held_rows.min(most_rows / 2);
         while let Some((place, record)) = merge::next(&self.queues, self.draft.reached_ms) {
@@ -267,7 +285,9 @@ impl Cutter {
         }
         let due = self.holds.iter().filter(|(_, held)| held.waits_for.is_none());
         let on_trial = self.holds.iter().filter(|(_, held)| is_trial && held.waits_for.is_some());
-        for (&place, held) in due.chain(on_trial) {
+        let alone = self.goes_alone.take();
+        let may_go = |(place, _): &(&Place, _)| alone.is_none_or(|alone| alone == **place);
+        for (&place, held) in due.chain(on_trial).filter(may_go) {
             if self.draft.rows + held.event().row_count() <= most_rows {
                 held.event().rows().for_each(&mut send);
                 let record = held.record().clone();
@@ -380,6 +400,30 @@ impl Cutter {
         self.draft.openings.hold_uncovered(&mut self.draft.items, shortfalls);
     }
 
+    /// Takes out of the closed batch what need not wait with the events that break a limit.
+    pub fn limited(&mut self, reason: Reason) -> Limited {
+        let items = &mut self.draft.items;
+        let count = items.len();
+        let culprit = limited::culprit(items, reason);
+        let is_first = |at: usize| items[..at].iter().all(|item| item.sent().is_none());
+        let kept = match culprit {
+            Some(at) if is_first(at) => at + 1,
+            // It would be last in every batch.
+            Some(at) if items[at].source != Source::Queue => {
+                self.goes_alone = Some(items[at].place);
+                items[at].fate = Fate::Held(None);
+                return Limited::Narrowed;
+            }
+            Some(at) => at,
+            None => limited::first_period(items, PERIOD.as_millis() as i64),
+        };
+        if kept == count {
+            return Limited::Awaits { event: culprit.map(|at| items[at].skip()) };
+        }
+        self.give_back(kept);
+        Limited::Narrowed
+    }
+
     /// Takes all but the first `kept` items out of the closed batch.
     fn give_back(&mut self, kept: usize) {
         for Item { place, record, source, .. } in self.draft.items.drain(kept..).rev() {
@@ -387,6 +431,8 @@ impl Cutter {
                 self.queues[place.partition].put_back(record);
             }
         }
+        let taken = self.draft.items.iter().filter(|item| item.source == Source::Queue);
+        self.draft.reached_ms = taken.map(|item| item.record.time_ms).max();
     }
 
     /// The closed batch was saved with `cut`.
@@ -422,6 +468,7 @@ impl Cutter {
     pub fn adopt(&mut self, cut: Cut) -> Result<Result<(), Unrelated>, Stop> {
         self.give_back(0);
         self.draft = Draft::default();
+        self.goes_alone = None;
         let earlier = |partition| self.cut.partitions.get(partition);
         let was_passed = |place: Place| {
             earlier(place.partition)

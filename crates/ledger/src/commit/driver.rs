@@ -364,9 +364,9 @@ impl Driver {
 
     /// The only place where a running node signs a header, so no batch number ever has two.
     async fn publish(&mut self, Candidate { header, staged }: Candidate) -> Result<(), Halt> {
-        let key = self.node.keys.signing.iter().find(|key| key.public().id() == header.key_id);
+        let key = self.node.keys.with_id(header.key_id);
         let signed = match key {
-            Some(key) => header.sign(key),
+            Some(key) => header.sign(&key),
             None => self.node.history.signed_earlier(&header).await?,
         };
         assert_eq!(header.previous, self.newest.header.hash(), "only the next header is signed");

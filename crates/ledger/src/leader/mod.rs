@@ -3,6 +3,8 @@
 //! [`requests`] and [`files`] read the formats. Each batch then goes through an [`upload`], into the
 //! log of the [`term`] that [`leadership`] says this node leads.
 
+pub mod approvals;
+pub mod batch_rules;
 pub mod fence_dating;
 pub mod files;
 pub mod leadership;

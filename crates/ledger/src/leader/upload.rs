@@ -361,7 +361,11 @@ pub async fn answer(node: &Node, id: BatchId, result: Option<CommandResult>) -> 
             Answer::Rejected { reason: repeated.map_or(reason, |earlier| earlier.told()) }
         }
         Some(
-            CommandResult::ChangeKey { .. } | CommandResult::MaxRows { .. } | CommandResult::Void,
+            CommandResult::ChangeKey { .. }
+            | CommandResult::MaxRows { .. }
+            | CommandResult::Rules
+            | CommandResult::Approved
+            | CommandResult::Void,
         )
         | None => Answer::Retry,
     }

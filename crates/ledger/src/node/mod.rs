@@ -12,10 +12,13 @@ mod views;
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rootbook_feed::LiveTrust;
 use rootbook_io::trace::Meter;
 use rootbook_io::{Host, reached};
-use rootbook_protocol::{BatchNumber, Keyring, Secret, SignedHeader, SigningKey, Trust};
+use rootbook_protocol::{
+    BatchNumber, KeyId, Keyring, PublicKey, Secret, SignedHeader, SigningKey, Trust,
+};
 use rootbook_raft::{Consensus, NewestFlagged, Phase};
 use rootbook_rpc::{Refusal, StatusCode, Transport};
 use tokio::sync::{Semaphore, watch};
@@ -48,6 +51,27 @@ pub struct Keys {
     pub secret: Secret,
     /// The key that the chain is under, and any that it may move to.
     pub signing: Vec<SigningKey>,
+    /// Those that the node has been given since it started.
+    pub added: Arc<Mutex<Vec<SigningKey>>>,
+}
+
+impl Keys {
+    pub fn new(secret: Secret, signing: Vec<SigningKey>) -> Self {
+        Self { secret, signing, added: Arc::default() }
+    }
+
+    /// Of the signing keys, oldest first.
+    pub(crate) fn public(&self) -> Vec<PublicKey> {
+        self.signing.iter().chain(self.added.lock().iter()).map(SigningKey::public).collect()
+    }
+
+    pub(crate) fn with_id(&self, id: KeyId) -> Option<SigningKey> {
+        self.signing
+            .iter()
+            .chain(self.added.lock().iter())
+            .find(|key| key.public().id() == id)
+            .cloned()
+    }
 }
 
 pub struct Node {
@@ -211,7 +235,7 @@ impl Node {
     /// The trust file's keys, and those that the operator has given this node.
     pub fn keyring(&self) -> Keyring {
         let mut keyring = self.trust.borrow().keyring();
-        self.keys.signing.iter().for_each(|key| keyring.learn(key.public()));
+        self.keys.public().into_iter().for_each(|key| keyring.learn(key));
         keyring
     }
 

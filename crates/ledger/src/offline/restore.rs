@@ -6,11 +6,12 @@ use std::sync::Arc;
 use rootbook_io::{Disk, Knowledge};
 use rootbook_protocol::{BatchNumber, Header, PublicKey};
 use rootbook_raft::{Checkpoint, LogId};
+use rootbook_rpc::SignedRecord;
 use rootbook_submit::{LastNote, Note, SavedNote};
 
 use crate::rollback::{Memory, Reach, mark};
 use crate::rules::chain::Tip;
-use crate::rules::command::Ticket;
+use crate::rules::command::{LoggedRules, Ticket};
 use crate::rules::fences::Fences;
 use crate::rules::slot::{SavedBatch, Slot};
 use crate::rules::state::State;
@@ -33,6 +34,8 @@ pub struct Inherited<'a> {
     pub signing_keys: &'a [PublicKey],
     /// What the store has with the newest batch.
     pub stored_note: Option<&'a Note>,
+    /// The newest, whose rules the new log begins with.
+    pub record: Option<&'a SignedRecord>,
 }
 
 impl Inherited<'_> {
@@ -96,6 +99,7 @@ pub(crate) fn first_checkpoint(
     let mut state = State::at(newest, max_rows.max(marker.max_rows().unwrap_or(0)));
     state.next_key = inherited.next_key(marker);
     state.last_note = inherited.last_note(marker);
+    state.rules = inherited.record.and_then(LoggedRules::of).unwrap_or_default();
     let index = edition.checked_mul(ENTRIES_A_MILLISECOND);
     let index = index.ok_or_else(|| io::Error::other("the roster's edition is too high"))?;
     let applied = LogId { term: marker.epoch, index };

@@ -381,6 +381,10 @@ fn anchored(previous: Link, &Seal { position, result, .. }: &Seal, command: &Com
         Command::Fence { id } => (sha256(&[b"f", &id.to_be_bytes()]), 0),
         Command::ChangeKey { key } => (sha256(&[b"k", &key.0]), 0),
         Command::RaiseMaxRows { rows } => (sha256(&[b"r", &rows.to_be_bytes()]), 0),
+        Command::Approve(it) => (sha256(&[b"a", &it.id.to_be_bytes(), &it.rows.0]), 0),
+        Command::Rules(rules) => {
+            (sha256(&[b"c", &rules.record.unwrap_or_default().to_be_bytes()]), 0)
+        }
     };
     let (decided, effect) = match result {
         CommandResult::Publish { id, batch, header } => {
@@ -397,6 +401,8 @@ fn anchored(previous: Link, &Seal { position, result, .. }: &Seal, command: &Com
             (sha256(&[b"a", &batch.to_be_bytes()]), Effect::Nothing)
         }
         CommandResult::Stopped { .. } => (sha256(&[b"s"]), Effect::Nothing),
+        CommandResult::Rules => (sha256(&[b"c"]), Effect::Nothing),
+        CommandResult::Approved => (sha256(&[b"o"]), Effect::Nothing),
         CommandResult::Void => (sha256(&[b"v"]), Effect::Nothing),
     };
     let term = position.term.0.to_be_bytes();

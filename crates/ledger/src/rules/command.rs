@@ -1,6 +1,11 @@
 //! What the exchange asks of the ledger.
 
+use std::ops::Deref;
+use std::sync::Arc;
+
 use rootbook_protocol::{BatchId, Digest, PublicKey};
+use rootbook_rpc::{BatchRules, SignedRecord};
+use rootbook_submit::api::Approval;
 use rootbook_submit::frames::SubmitName;
 use rootbook_submit::request::{After, Request};
 use rootbook_submit::{ChunkTable, Flows, Kind, Note, RowsChunk};
@@ -13,6 +18,34 @@ pub enum Command {
     Fence { id: BatchId },
     ChangeKey { key: PublicKey },
     RaiseMaxRows { rows: u32 },
+    Rules(LoggedRules),
+    Approve(Approval),
+}
+
+/// The log keeps those of the latest record that it has been given.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedRules {
+    /// The number of their control record.
+    pub record: Option<u64>,
+    pub rules: Arc<BatchRules>,
+}
+
+impl LoggedRules {
+    pub fn of(signed: &SignedRecord) -> Option<Self> {
+        Some(Self { record: Some(signed.number()), rules: signed.rules()?.clone() })
+    }
+
+    pub fn is_none(&self) -> bool {
+        self.record.is_none()
+    }
+}
+
+impl Deref for LoggedRules {
+    type Target = BatchRules;
+
+    fn deref(&self) -> &BatchRules {
+        &self.rules
+    }
 }
 
 /// A closed batch, without its rows.
@@ -79,7 +112,10 @@ impl Command {
         match self {
             Self::Submit(submit) => Some(submit.open.id),
             Self::Fence { id } => Some(*id),
-            Self::ChangeKey { .. } | Self::RaiseMaxRows { .. } => None,
+            Self::ChangeKey { .. }
+            | Self::RaiseMaxRows { .. }
+            | Self::Rules(_)
+            | Self::Approve(_) => None,
         }
     }
 }

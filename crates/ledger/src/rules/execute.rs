@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use rootbook_io::{Workers, reached};
 use rootbook_protocol::{AssetList, BatchId, Header, PublicKey, Secret};
-use rootbook_replica::{Replica, RowsDigest, StageError, Staged, Tagger};
+use rootbook_replica::{Owing, Replica, RowsDigest, StageError, Staged, Tagger};
 use rootbook_submit::{BadRows, ChunkTable, Kind, Malformed, Reason, RowsChunk, Shortfall};
 
 use crate::rules::command::{Command, Open, Submit, highest_id_after};
 use crate::rules::fences::{Rejection, Remark};
+use crate::rules::limits::{self, Movement};
 use crate::rules::result::CommandResult;
 use crate::rules::state::State;
 
@@ -82,14 +83,32 @@ impl Executor<'_> {
             Err(kind) => {
                 _ = self.opened(kind).apply_last(execution.unapplied(), reader(kind));
                 (self.on_applied)();
+                let before = execution.has_limits().then(|| self.replica.owing());
                 match self.replica.close() {
-                    Ok(staged) => Ok(execution.conclude(self.secret, staged)),
+                    Ok(staged) => Ok(self.conclude_within_limits(execution, staged, before)),
                     Err(error) => execution.fail(error),
                 }
             }
         };
         self.replica.discard_open();
         executed
+    }
+
+    /// `before` is what was owed, if there are limits.
+    fn conclude_within_limits(
+        &mut self,
+        execution: &Execution,
+        staged: Staged,
+        before: Option<Owing>,
+    ) -> Executed {
+        let movement = before.map(|before| Movement { before, after: self.replica.owing() });
+        match movement.and_then(|it| execution.breach(self.workers, &staged.assets, &it)) {
+            None => execution.conclude(self.secret, staged),
+            Some(reason) => {
+                self.replica.discard_after(staged.batch - 1);
+                execution.reject(reason).into()
+            }
+        }
     }
 }
 
@@ -107,6 +126,8 @@ impl Execution {
         let submit = match &self.command {
             Command::Submit(submit) => submit,
             &Command::Fence { id } => return Ok(fence(id, self)),
+            Command::Rules(_) => return Ok(CommandResult::Rules),
+            Command::Approve(_) => return Ok(CommandResult::Approved),
             &Command::ChangeKey { key } => return Ok(CommandResult::ChangeKey { key }),
             &Command::RaiseMaxRows { rows } => {
                 return Ok(CommandResult::MaxRows { rows: rows.max(state.max_rows) });
@@ -133,6 +154,20 @@ impl Execution {
             None => state.out_of_turn(submit).ok_or(submit.open.kind)?,
         };
         Ok(self.reject(reason))
+    }
+
+    pub fn has_limits(&self) -> bool {
+        !self.state.rules.limits.is_empty()
+    }
+
+    /// The limit that a staged batch breaks, if it is not approved. `assets` is its list. Blocks.
+    pub fn breach(
+        &self,
+        workers: &(dyn Workers + 'static),
+        assets: &AssetList,
+        movement: &Movement,
+    ) -> Option<Reason> {
+        limits::breach(workers, &self.state, (self.submit(), &self.chunks), assets, movement)
     }
 
     /// The chunks that the tree's open batch has yet to take.
@@ -164,13 +199,13 @@ impl Execution {
         let reason = match error {
             StageError::Damaged { slice } => return Err(Damaged { slice }),
             StageError::Refused(BadRows { first, shortfalls }) => {
-                return Ok(Executed { shortfalls, ..self.reject(first).into() });
+                return Ok(Executed { shortfalls, ..self.reject(*first).into() });
             }
             StageError::ListFull { row, fault } => {
                 let limit = AssetList::MAX_ASSETS as u32;
                 let mut result = self.reject(Reason::TooManyAssets { row, limit });
                 if let CommandResult::Reject { rejection, .. } = &mut result {
-                    rejection.remark = Remark(fault.as_ref().map(|it| it.first));
+                    rejection.remark = Remark(fault.as_ref().map(|it| *it.first));
                 }
                 let shortfalls = fault.map_or(Vec::new(), |it| it.shortfalls);
                 return Ok(Executed { shortfalls, ..result.into() });

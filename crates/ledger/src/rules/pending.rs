@@ -97,6 +97,8 @@ impl Pending {
             Record::Fence { id: fenced } => self.push(id, Command::Fence { id: fenced }),
             Record::ChangeKey { key } => self.push(id, Command::ChangeKey { key }),
             Record::RaiseMaxRows { rows } => self.push(id, Command::RaiseMaxRows { rows }),
+            Record::Rules(rules) => self.push(id, Command::Rules(rules)),
+            Record::Approve(approval) => self.push(id, Command::Approve(approval)),
             // Leaders seal in order. A seal that matches nothing is for a command in the checkpoint.
             Record::Seal(seal) => {
                 let oldest = self.items.iter_mut().find(|item| item.is_unsealed());

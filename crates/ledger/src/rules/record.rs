@@ -1,18 +1,21 @@
 //! What the ledger writes in the replicated log.
 //!
-//! An entry's head is a version byte, and [`Head`] in JSON. Only rows have a body: the client's own
-//! frames. This release writes version 4. It also reads version 3, which has the same layout,
+//! An entry's head is a version byte, and [`Head`] in JSON. Rows have a body, the client's own
+//! frames, and so have the rules on batches.
+//!
+//! This release writes version 4. It also reads version 3, which has the same layout,
 //! version 2, whose seals name no anchor, and the version 1 of 0.3.0.
 
 use bytes::Bytes;
 use rootbook_protocol::{BatchId, BatchNumber, Digest, PublicKey};
 use rootbook_raft::{self as raft, LogId};
+use rootbook_submit::api::Approval;
 use rootbook_submit::frames::{Frame, ROWS_HEAD_BYTES};
 use rootbook_submit::request::Request;
 use rootbook_submit::{Flows, RowsChunk};
 use serde::{Deserialize, Serialize};
 
-use crate::rules::command::{Close, Open, Submit};
+use crate::rules::command::{Close, LoggedRules, Open, Submit};
 use crate::rules::result::CommandResult;
 use crate::rules::slot::{Effect, Generation, SavedBatch, Slot};
 
@@ -46,6 +49,8 @@ pub enum Record {
     RaiseMaxRows {
         rows: u32,
     },
+    Rules(LoggedRules),
+    Approve(Approval),
     Seal(Seal),
     /// As 0.3.0 wrote it: the next term's first entry voids it, unless it is sealed by then.
     Old(Box<Record>),
@@ -80,6 +85,8 @@ enum Head {
     RaiseMaxRows {
         rows: u32,
     },
+    Rules,
+    Approve(Approval),
     Seal(Seal),
     /// Only 0.3.0 wrote this, with a whole request as its body.
     Submit {
@@ -101,7 +108,11 @@ impl Record {
     pub fn is_command(&self) -> bool {
         match self {
             Self::Rows { close, .. } => close.is_some(),
-            Self::Fence { .. } | Self::ChangeKey { .. } | Self::RaiseMaxRows { .. } => true,
+            Self::Fence { .. }
+            | Self::ChangeKey { .. }
+            | Self::RaiseMaxRows { .. }
+            | Self::Rules(_)
+            | Self::Approve(_) => true,
             Self::Old(record) => record.is_command(),
             Self::NewTerm | Self::Abort | Self::Cancel | Self::Seal(_) => false,
         }
@@ -124,6 +135,11 @@ impl Record {
             Self::Fence { id } => Head::Fence { id },
             Self::ChangeKey { key } => Head::ChangeKey { key },
             Self::RaiseMaxRows { rows } => Head::RaiseMaxRows { rows },
+            Self::Rules(rules) => {
+                body = serde_json::to_vec(&rules).expect("every map has text for keys");
+                Head::Rules
+            }
+            Self::Approve(approval) => Head::Approve(approval),
             Self::Seal(seal) => Head::Seal(seal),
             Self::NewTerm | Self::Old(_) => unreachable!("these are only ever read"),
         };
@@ -148,6 +164,8 @@ impl Record {
             Head::Fence { id } => Self::Fence { id },
             Head::ChangeKey { key } => Self::ChangeKey { key },
             Head::RaiseMaxRows { rows } => Self::RaiseMaxRows { rows },
+            Head::Rules => Self::Rules(serde_json::from_slice(&body).ok()?),
+            Head::Approve(approval) => Self::Approve(approval),
             Head::Seal(seal) => return Some(Self::Seal(seal)),
             Head::Submit { time_ms, after_rows } => {
                 let request = Request::decode(&body).ok()?;

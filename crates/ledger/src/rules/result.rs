@@ -44,6 +44,10 @@ pub enum CommandResult {
     MaxRows {
         rows: u32,
     },
+    /// The command's rules hold from now on, unless those of a later record do.
+    Rules,
+    /// The command's rows may pass the limits under its id.
+    Approved,
     /// The rows were damaged on their way to the log, and decide nothing.
     Void,
 }

@@ -34,6 +34,7 @@ pub struct Received {
 pub struct Gap;
 
 #[derive(Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "it is matched at once, and never kept")]
 pub enum Closing {
     Log(Record),
     /// An earlier attempt's close is in the log already.

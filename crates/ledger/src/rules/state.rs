@@ -10,13 +10,14 @@ use rootbook_submit::request::After;
 use rootbook_submit::{LastNote, Reason};
 use serde::{Deserialize, Serialize};
 
+use crate::rules::approvals::Approvals;
 use crate::rules::chain::Tip;
-use crate::rules::command::{Close, Command, Submit, Ticket};
+use crate::rules::command::{Close, Command, LoggedRules, Submit, Ticket};
 use crate::rules::fences::Fences;
 use crate::rules::result::CommandResult;
 use crate::rules::slot::{Anchored, Effect};
 
-/// Version 1 lacks `anchored`, and version 2 `last_note`.
+/// Version 1 lacks `anchored`, and version 2 `last_note` and `rules`.
 const VERSION: u8 = 3;
 /// Each writer needs only its own.
 const MAX_LAST_DIGESTS: usize = 8;
@@ -44,6 +45,10 @@ pub struct State {
     pub anchored: Option<Tip>,
     #[serde(default)]
     pub last_note: LastNote,
+    #[serde(default, skip_serializing_if = "LoggedRules::is_none")]
+    pub rules: LoggedRules,
+    #[serde(default, skip_serializing_if = "Approvals::is_empty")]
+    pub approvals: Approvals,
 }
 
 /// A checkpoint of 0.3.0 lies at its newest command, which [`State::decode`] goes by.
@@ -65,6 +70,8 @@ impl State {
             fences,
             anchored: None,
             last_note: LastNote::None,
+            rules: LoggedRules::default(),
+            approvals: Approvals::default(),
         }
     }
 
@@ -75,6 +82,7 @@ impl State {
             CommandResult::Publish { id, batch, .. } => {
                 (next.batch, next.last_id, next.last_digests) = (batch, id, Vec::new());
                 next.fences.drop_below(id);
+                next.approvals.drop_up_to(id);
             }
             CommandResult::Reject { id, rejection } => {
                 next.fences.raise(id, index, Some(rejection))
@@ -82,6 +90,18 @@ impl State {
             CommandResult::Fence { id, .. } => next.fences.raise(id, index, None),
             CommandResult::ChangeKey { key } => next.next_key = key,
             CommandResult::MaxRows { rows } => next.max_rows = rows,
+            CommandResult::Approved => {
+                if let Command::Approve(approval) = command {
+                    next.approvals.add(*approval);
+                }
+            }
+            CommandResult::Rules => {
+                if let Command::Rules(rules) = command
+                    && rules.record > self.rules.record
+                {
+                    next.rules = rules.clone();
+                }
+            }
             CommandResult::AlreadySaved { .. }
             | CommandResult::Stopped { .. }
             | CommandResult::Void => {}

@@ -5,8 +5,11 @@ use rootbook_feed::Inserts;
 use rootbook_protocol::{
     AssetList, BatchNumber, Blinder, DecodeError, Digest, Encoded, Hash, Published, Reader,
 };
-use rootbook_protocol::{SignedHeader, SliceSummary, Subtree};
+use rootbook_protocol::{SignedHeader, SliceSummary, Subtree, Total};
+use rootbook_replica::Owing;
 use rootbook_submit::{BadRows, Kind};
+
+use crate::rules::limits::Movement;
 
 pub trait Message: Sized + Send + 'static {
     fn write(&self, out: &mut Vec<u8>);
@@ -26,6 +29,8 @@ pub enum Order {
     /// With the last rows, and the list of assets if the batch adds to it.
     Close {
         rows: Bytes,
+        /// There are limits, so [`Reply::Moved`] must come before [`Reply::Closed`].
+        wants_movement: bool,
         assets: Option<AssetList>,
     },
     /// Drop the open batch, and those staged after this one.
@@ -49,6 +54,8 @@ pub enum Reply {
     Writes(Vec<Bytes>),
     /// Answers [`Order::Close`] with the range's bad rows. Nothing is staged.
     Refused(BadRows),
+    /// What the worker's slices owed before the batch that is closing, and would after it.
+    Moved(Movement),
     /// At any time: a restart would replay the deltas after this batch.
     OldestSegment(BatchNumber),
 }
@@ -70,8 +77,8 @@ impl Message for Order {
                 out.push(2);
                 write_sized(rows, out);
             }
-            Self::Close { rows, assets } => {
-                out.push(3);
+            Self::Close { rows, wants_movement, assets } => {
+                out.push(if *wants_movement { 6 } else { 3 });
                 write_sized(rows, out);
                 assets.iter().for_each(|assets| assets.write(out));
             }
@@ -94,8 +101,9 @@ impl Message for Order {
                 blinders: read_rest(reader, |reader| reader.array().map(Blinder))?,
             },
             2 => Self::Rows(read_sized(reader, frame)?),
-            3 => Self::Close {
+            kind @ (3 | 6) => Self::Close {
                 rows: read_sized(reader, frame)?,
+                wants_movement: kind == 6,
                 assets: read_rest(reader, AssetList::read)?.pop(),
             },
             4 => Self::Discard { after: BatchNumber(reader.u64()?) },
@@ -137,6 +145,13 @@ impl Message for Reply {
                 out.extend(batch.to_be_bytes());
             }
             Self::Opened => out.push(5),
+            Self::Moved(Movement { before, after }) => {
+                out.push(7);
+                out.extend((before.0.len() as u32).to_be_bytes());
+                for total in before.0.iter().chain(&after.0) {
+                    out.extend(total.to_be_bytes());
+                }
+            }
             Self::Writes(slices) => {
                 out.push(6);
                 slices.iter().for_each(|slice| write_sized(slice, out));
@@ -166,6 +181,12 @@ impl Message for Reply {
             }
             4 => Self::OldestSegment(BatchNumber(reader.u64()?)),
             5 => Self::Opened,
+            7 => {
+                let count = reader.u32()? as usize;
+                let totals = read_rest(reader, |it| it.array().map(Total::from_be_bytes))?;
+                let (before, after) = totals.split_at_checked(count).ok_or(DecodeError::Short)?;
+                Self::Moved(Movement { before: Owing(before.into()), after: Owing(after.into()) })
+            }
             6 => Self::Writes(read_rest(reader, |reader| read_sized(reader, frame))?),
             _ => return Err(UNKNOWN),
         })

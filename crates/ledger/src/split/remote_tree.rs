@@ -22,6 +22,7 @@ use super::messages::{Order, Reply};
 use crate::node::Node;
 use crate::node::timings::Stage;
 use crate::rules::execute::{Executed, Execution, reader};
+use crate::rules::limits::Movement;
 use crate::rules::quorum::Report;
 
 pub struct Worker {
@@ -51,6 +52,7 @@ pub struct RemoteTree {
 type Listed = Result<Arc<AssetList>, StageError>;
 
 /// How far a command has come when the head's own threads are done with it.
+#[expect(clippy::large_enum_variant, reason = "it is matched at once, and never kept")]
 enum Begun {
     Ended(Executed),
     /// With the batch's list, or why it fails whatever the workers say.
@@ -113,13 +115,21 @@ impl RemoteTree {
         node.timings.reach(position, Stage::Tagged);
         reached!("head: it has sent a close to its workers");
 
-        let closed = try_join_all(tree.workers.iter_mut().map(Worker::closed)).await?;
+        let has_limits = execution.has_limits() && listed.is_ok();
+        let closed = try_join_all(tree.workers.iter_mut().map(|it| it.closed(has_limits))).await?;
         let refusal = BadRows::join(closed.iter().filter_map(|part| part.as_ref().err().cloned()));
         let batch = tree.newest_staged().0 + 1;
         let assets = match (listed, refusal) {
             (Ok(assets), None) => Ok(assets),
             (Ok(_), Some(bad_rows)) => Err(StageError::Refused(bad_rows)),
             (Err(full), refusal) => Err(full.or_earlier(refusal)),
+        };
+        let (assets, execution) = match assets {
+            Ok(assets) if has_limits => {
+                let parts = closed.iter().flatten().map(|(_, movement)| movement);
+                within_limits(&node, execution, assets, Movement::sum(parts)).await
+            }
+            assets => (assets, execution),
         };
         let assets = match assets {
             Ok(assets) => assets,
@@ -132,7 +142,7 @@ impl RemoteTree {
                 return Ok((tree, failed(&execution, error)));
             }
         };
-        let parts = closed.into_iter().flatten();
+        let parts = closed.into_iter().flatten().map(|(part, _)| part);
         let staged = Staged::join((batch, tree.slicing), kind, assets.clone(), parts);
         let mut executed = execution.conclude(&node.keys.secret, staged);
         node.report(Report { position, result: executed.result });
@@ -164,7 +174,7 @@ impl RemoteTree {
         let node = self.node.clone();
         let executed = match execution.without_tree(&*node.host.workers, &node.keys.secret) {
             Ok(result) => result.into(),
-            Err(kind) => match self.close(kind, execution.unapplied()) {
+            Err(kind) => match self.close(kind, execution) {
                 Ok(listed) => return Begun::Closing(kind, listed),
                 Err(error) => failed(execution, error),
             },
@@ -173,17 +183,25 @@ impl RemoteTree {
         Begun::Ended(executed)
     }
 
-    fn close(&mut self, kind: Kind, chunks: &[RowsChunk]) -> Result<Listed, StageError> {
-        let last = self.opened(kind).partition(chunks, reader(kind))?;
+    fn close(&mut self, kind: Kind, execution: &Execution) -> Result<Listed, StageError> {
+        let last = self.opened(kind).partition(execution.unapplied(), reader(kind))?;
         let (listed, assets) = match self.partitioner.take().expect("it is open").finish() {
             Err(full) if full.awaits_slices() => {
-                self.send_rows(&[last], |rows| Order::Close { rows, assets: None });
+                self.send_rows(&[last], |rows| Order::Close {
+                    rows,
+                    wants_movement: false,
+                    assets: None,
+                });
                 return Ok(Err(full));
             }
             finished => finished?,
         };
         let longer = (assets.count() > self.newest_staged().1.count()).then_some(&*assets);
-        self.send_rows(&[last, listed], |rows| Order::Close { rows, assets: longer.cloned() });
+        self.send_rows(&[last, listed], |rows| Order::Close {
+            rows,
+            wants_movement: execution.has_limits(),
+            assets: longer.cloned(),
+        });
         Ok(Ok(assets))
     }
 
@@ -237,12 +255,40 @@ impl RemoteTree {
     }
 }
 
+async fn within_limits(
+    node: &Arc<Node>,
+    execution: Box<Execution>,
+    assets: Arc<AssetList>,
+    movement: Movement,
+) -> (Listed, Box<Execution>) {
+    let workers = node.host.workers.clone();
+    let check = move || match execution.breach(&*workers, &assets, &movement) {
+        Some(reason) => (Err(StageError::Refused(reason.into())), execution),
+        None => (Ok(assets), execution),
+    };
+    node.host.workers.run(Lane::Compute, check).await
+}
+
 fn failed(execution: &Execution, error: StageError) -> Executed {
     execution.fail(error).ok().expect("a head has no tree to damage")
 }
 
 impl Worker {
-    async fn closed(&mut self) -> io::Result<Result<Part, BadRows>> {
+    /// With no limits, the movement is empty.
+    async fn closed(&mut self, has_limits: bool) -> io::Result<Result<(Part, Movement), BadRows>> {
+        let moved = |reply| match reply {
+            Reply::Moved(movement) => Some(Ok(movement)),
+            Reply::Refused(bad_rows) => Some(Err(bad_rows)),
+            _ => None,
+        };
+        let movement = if has_limits { self.next(moved).await? } else { Ok(Movement::default()) };
+        Ok(match movement {
+            Ok(movement) => self.part().await?.map(|part| (part, movement)),
+            Err(bad_rows) => Err(bad_rows),
+        })
+    }
+
+    async fn part(&mut self) -> io::Result<Result<Part, BadRows>> {
         let slices = self.range.slices().count();
         self.next(|reply| match reply {
             Reply::Closed { table, rows_digests } if table.len() == slices => {

@@ -31,6 +31,7 @@ use super::messages::{Order, Reply};
 use super::pieces::HeadsBlinders;
 use super::states::NO_ROOM;
 use crate::rollback::is_witness;
+use crate::rules::limits::Movement;
 use crate::status::Status;
 use crate::{Error, Settings};
 
@@ -328,13 +329,17 @@ fn obey(
                 outbox.send(&Reply::Opened);
             }
             (Order::Rows(more), true) => rows.push(more),
-            (Order::Close { rows: last, assets }, true) => {
+            (Order::Close { rows: last, wants_movement, assets }, true) => {
                 rows.push(last);
                 replica.take_rows(&take(&mut rows)).map_err(io::Error::other)?;
                 reached!("worker: it has a batch's last rows");
                 let assets = assets.map(|list| Arc::new(list.sharing(replica.staged_assets())));
+                let before = wants_movement.then(|| replica.owing());
                 match replica.close_part(assets) {
                     Ok(mut part) => {
+                        if let Some(before) = before {
+                            outbox.send(&Reply::Moved(Movement { before, after: replica.owing() }));
+                        }
                         let (table, rows_digests) =
                             (take(&mut part.table), take(&mut part.rows_digests));
                         outbox.send(&Reply::Closed { table, rows_digests });

@@ -14,7 +14,7 @@ use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Refusal, Response, StatusCode, reply};
 use tokio::time::{sleep, timeout};
 
-use super::{promises, snapshot, uploader};
+use super::{orders, promises, snapshot, uploader};
 use crate::node::Node;
 
 const STORING_PATIENCE: Duration = Duration::from_secs(2);
@@ -151,7 +151,8 @@ pub async fn obey(
         _ => return Err(Refusal::forbidden("only a keep, a hold or a release can be asked for")),
     }
     let _spending = history.spending();
-    history.upheld(&node.host).await.map_err(Refusal::unavailable)?;
+    let before = history.upheld(&node.host).await.map_err(Refusal::unavailable)?;
+    orders::require_ordered(node, &command, &before.policy)?;
     match history.change_since(seen, &command).await.map_err(Refusal::unavailable)? {
         Ok(kept) => {
             history.promise(&node.host, &kept).await.map_err(Refusal::unavailable)?;

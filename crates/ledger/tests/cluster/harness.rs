@@ -153,7 +153,7 @@ impl Cluster {
             workers: Vec::new(),
             disk_time: DiskTime::default(),
             paging_time: DiskTime::default(),
-            keys: Keys { secret: SECRET, signing: vec![key(1)] },
+            keys: Keys::new(SECRET, vec![key(1)]),
             store: store.handle(),
             history_apart: None,
             settings: small_settings(),

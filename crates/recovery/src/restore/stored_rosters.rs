@@ -41,6 +41,8 @@ pub async fn is_store_there(
 /// Gives the folder any later one that `history` has. An edition that was signed on the old one
 /// would admit every key that has been shut out since.
 pub async fn take_newest(cluster: &Recovery, history: &History) -> Result<()> {
+    cluster.take_stored_records(history).await?;
+    cluster.mend_exports()?;
     let Some(newest) = later_edition(cluster, history).await? else { return Ok(()) };
     tracing::warn!("this copy of the cluster folder was out of date, and takes the store's roster");
     cluster.folder(EXCHANGE).write_roster(&newest)
@@ -56,7 +58,7 @@ pub async fn require_fit_folder(cluster: &Recovery, backup: Option<&Held>) -> Re
         Some(later) => later,
         None => cluster.folder(EXCHANGE).signed_roster()?,
     };
-    cluster.require_up_to_date_under(&edition, &edition.roster, &cluster.trust()?, None)
+    cluster.require_current_under(&edition, &edition.roster, &cluster.trust()?)
 }
 
 /// The newest roster in `history` that follows the folder's.

@@ -14,7 +14,7 @@ use rootbook_protocol::{BatchNumber, Encoded, Published};
 use rootbook_rpc::{NodeStatus, Peer, Role, Route, State, Transport};
 use tokio::time::sleep_until;
 
-use super::{RETRY_PAUSE, Restore, Restored, RestoredAs, Round};
+use super::{RETRY_PAUSE, Restore, Restored, RestoredAs};
 use crate::Backup;
 use crate::anchored::AnchoredBatches;
 use crate::chain::Chain;
@@ -49,14 +49,16 @@ impl Restore<'_> {
             "enough ledger nodes answer, and {} has every batch, so they go on by themselves: see `rootbook status`",
             survivors.heir
         );
-        let witnesses = self.hear_everyone(Round::Trial, newest, anchored).await?;
+        let witnesses = self.hear_everyone(newest, anchored).await?;
         self.require_anchor_reaches(&last, witnesses.furthest_heard().unwrap_or_default())?;
         self.require_old_ledger_stopped(newest, &witnesses.anchored).await?;
         self.require_no_leader(&last).await?;
 
         let roster = cluster.roster()?;
         let staying = roster.members().iter().filter(|member| stays(survivors, member));
-        cluster.publish(&roster.with_members(staying.cloned().collect())?, &cluster.trust()?)?;
+        cluster
+            .publish(&roster.with_members(staying.cloned().collect())?, &cluster.trust()?)
+            .await?;
         // A proof server that still counts the lost nodes could take their word for what is fresh.
         let needs_it = |name: &String| {
             let is_prover = |node: &NodeStatus| node.role == Role::Prover && node.name == *name;
@@ -81,9 +83,8 @@ impl Restore<'_> {
         let untold = Vec::from_iter(self.cluster.spread().await?.into_iter().filter(needs_it));
         ensure!(
             untold.is_empty(),
-            "{} did not take the new roster: run this again{}",
-            untold.join(", "),
-            self.cluster.authority_advice()?
+            "{} did not take the new roster: run this again",
+            untold.join(", ")
         );
         Ok(())
     }

@@ -132,7 +132,7 @@ impl<'a> Entry<'a> {
             OutOfRange::Overdraft { by: amount } => {
                 let row = first(Sign::Minus);
                 BadRows {
-                    first: Reason::Overdraft { row },
+                    first: Reason::Overdraft { row }.into(),
                     shortfalls: vec![Shortfall { row, amount }],
                 }
             }

@@ -176,7 +176,7 @@ async fn every_cut_gives_the_models_batch_or_its_refusal() {
                         let Err(StageError::Refused(bad_rows)) = closed else {
                             panic!("{:?}", closed.err())
                         };
-                        assert_eq!(Some(bad_rows.first), expected.clone().err());
+                        assert_eq!(Some(*bad_rows.first), expected.clone().err());
                     }
                 }
             }

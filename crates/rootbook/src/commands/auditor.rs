@@ -13,7 +13,7 @@ use serde_json::json;
 use super::{ClusterFlag, heads};
 use crate::output::{Output, note};
 
-const SPREAD_THE_FILES: &str = "Copy trust.json to nodes on other machines, and publish it, with any earlier-trust/ for older receipts.";
+const PUBLISH_THE_FILES: &str = "Publish trust.json, with any earlier-trust/ for older receipts.";
 
 #[derive(Subcommand)]
 pub enum Auditor {
@@ -130,12 +130,25 @@ pub struct Enrol {
     /// From now on, ask for this many cosigners [default: as before, if that is over half]
     #[arg(long, value_name = "N")]
     require: Option<usize>,
+    /// Print a token for `rootbook join`, by which it fetches its files and follows the control record
+    #[arg(long)]
+    invite: bool,
 }
 
 impl Enrol {
     async fn run(self, output: Output) -> Result<ExitCode> {
-        let Self { cluster, identity, key, slices, part_of, groups, replaces, ending, require } =
-            self;
+        let Self {
+            cluster,
+            identity,
+            key,
+            slices,
+            part_of,
+            groups,
+            replaces,
+            ending,
+            require,
+            invite,
+        } = self;
         let (form, name) = (identity.form(), identity.name);
         let auditor =
             rootbook_protocol::Auditor { name: name.clone(), key, form, groups, last_batch: None };
@@ -148,12 +161,17 @@ impl Enrol {
         } else {
             cluster.admit(async |it| it.enrol(&newcomer, require).await).await?;
         }
-        let cluster = cluster.open()?;
+        let cluster = cluster.control()?;
+        let token =
+            invite.then(|| cluster.auditors_token(&name)).transpose()?.map(|it| it.to_string());
         let files = cluster.folder(&name).path.display().to_string();
         let trust = cluster.trust()?;
         let first_batch = trust.first_batch_of(key);
-        let mut text =
-            format!("Enrolled {name}. Send it the three files in {files}.\n{SPREAD_THE_FILES}");
+        let next = match &token {
+            Some(token) => format!("Have it run:\n  rootbook join FOLDER --token {token}"),
+            None => format!("Send it the three files in {files}."),
+        };
+        let mut text = format!("Enrolled {name}. {next}\n{PUBLISH_THE_FILES}");
         if first_batch > BatchNumber::GENESIS {
             text += &format!(
                 "\nIt cosigns from batch {first_batch} on, since other auditors count until then."
@@ -169,7 +187,11 @@ impl Enrol {
                 PublicKey(old.key)
             );
         }
-        output.print(json!({ "name": name, "files": files, "first_batch": first_batch }), text)
+        let mut fields = json!({ "name": name, "files": files, "first_batch": first_batch });
+        if let Some(token) = token {
+            fields["token"] = token.into();
+        }
+        output.print(fields, text)
     }
 }
 
@@ -219,7 +241,7 @@ impl Revoke {
             false => "If the key has leaked, repeat this with --stolen.",
         };
         let text = format!(
-            "Revoked {part}{name} after batch {last_batch}. {statements}\n{SPREAD_THE_FILES}"
+            "Revoked {part}{name} after batch {last_batch}. {statements}\n{PUBLISH_THE_FILES}"
         );
         output.print(json!({ "name": name, "last_batch": last_batch }), text)
     }

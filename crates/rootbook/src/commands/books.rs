@@ -80,7 +80,8 @@ impl Init {
         let anchor = apart.map(|place| format!("\n  anchor  {place}")).unwrap_or_default();
         let text = format!(
             "Wrote {path}, with {} as batch {batch}.\n  root    {root}\n  proofs  {}\n  \
-             store   {}{goes_along}{anchor}\n{next}",
+             store   {}{goes_along}{anchor}\n  \
+             limits  none, so any amount is signed: see rootbook limits --help\n{next}",
             counted(entries, "entry", "entries"),
             if urls.is_empty() { "no servers".to_owned() } else { urls.join(" ") },
             places.store.under(&self.path),

@@ -2,21 +2,23 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 
-use rootbook_control::{Control, Needs};
+use rootbook_control::Control;
 
 use super::ClusterFlag;
 use crate::output::Output;
 
 #[derive(Subcommand)]
 pub enum Certificates {
+    /// Give servers new keys in one go, or finish a change that is under way
+    Renew(Renew),
     /// First: make the next keys, and list them in the roster beside the old
     Add(Add),
-    /// Second, once every machine has any new ca.pem: put the next keys in force
+    /// Second: put the next keys in force
     Use(Step),
-    /// Third, once those members have their new key.pem and cert.pem: shut the old keys out
+    /// Third, once copies of exchange/ and the other jobs' folders have their new files: shut the old keys out
     Retire(Step),
 }
 
@@ -33,6 +35,15 @@ pub struct Add {
 }
 
 #[derive(Args)]
+pub struct Renew {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// Whose keys. A copy of exchange/ on another machine is shut out if you name that [default: every server's]
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+}
+
+#[derive(Args)]
 pub struct Step {
     #[command(flatten)]
     cluster: ClusterFlag,
@@ -41,35 +52,43 @@ pub struct Step {
 impl Certificates {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let (rotated, done, next) = match self {
-            Self::Add(Add { cluster, names, authority: false }) => (
-                cluster.admit(async |it| it.add_certificates(&names, false)).await?,
-                "Listed a next key for",
-                "Now run `certificates use`.",
-            ),
-            Self::Add(Add { cluster, names, authority: true }) => {
-                let add = async |it: &Control| it.add_certificates(&names, true);
-                // No other machine can take this roster yet, and `use` checks that each has.
-                let (rotated, _awaiting_the_authority) =
-                    cluster.control()?.change_if(Needs::MostOnceStarted, add).await?;
+            Self::Renew(Renew { cluster, names }) => {
+                let (rotated, is_whole) =
+                    cluster.change(async |it| it.renew_certificates(&names).await).await?;
+                ensure!(
+                    is_whole,
+                    "the old keys still count, since {} did not take the change: run this again once it runs",
+                    rotated.unchecked.join(", ")
+                );
                 (
                     rotated,
-                    "Listed a next key for",
-                    "Copy ca.pem to every other machine, outside auditors' too, then run \
-                     `certificates use`. Each fetches the new roster once it has that file.",
+                    "Renewed the key of",
+                    "The old ones are shut out. Now send exchange/roster.toml to the support desk and to auditors of \
+                     earlier releases: without it they reach no server after their next restart.",
                 )
             }
+            Self::Add(Add { cluster, names, authority }) => (
+                cluster.admit(async |it| it.add_certificates(&names, authority).await).await?,
+                "Listed a next key for",
+                match authority {
+                    true => {
+                        "Send ca.pem to auditors that do not follow the control record, then run `certificates use`."
+                    }
+                    false => "Now run `certificates use`.",
+                },
+            ),
             Self::Use(Step { cluster }) => (
                 cluster.change(Control::use_certificates).await?,
                 "Wrote a new key for",
                 // A job that has not run since `add` knows none of the new keys, so it can fetch
                 // no roster. And `*.pem` would take the authority's key off this machine.
-                "Copy each one's key.pem, cert.pem, roster.toml and any public-*.pem to its \
-                 machine, then run `certificates retire`.",
+                "Servers have been sent theirs. To any other's machine, and to one that is named below, copy its \
+                 key.pem, cert.pem, roster.toml and any public-*.pem. Then run `certificates retire`.",
             ),
             Self::Retire(Step { cluster }) => (
                 cluster.change(Control::retire_certificates).await?,
                 "Shut out the old key of",
-                "If the authority has changed, copy ca.pem to every other machine.",
+                "If the authority has changed, send ca.pem to auditors that do not follow the control record.",
             ),
         };
         let mut text = match rotated.members.is_empty() {

@@ -45,7 +45,7 @@ impl Desk {
                 output.print(json!({ "name": DESK, "folder": folder }), text)
             }
             Self::Remove(Remove { cluster, theft }) => {
-                cluster.change(async |it| it.remove_desk(theft.stolen)).await?;
+                cluster.change(async |it| it.remove_desk(theft.stolen).await).await?;
                 let text = format!("Removed the support desk.{}", theft.advice());
                 output.print(json!({ "name": DESK }), text)
             }

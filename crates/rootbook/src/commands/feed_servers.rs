@@ -1,14 +1,15 @@
 //! `relay add|remove`, and what `ledger add|remove` share with them.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use rootbook_control::Control;
+use rootbook_control::{Control, NewServer};
+use rootbook_rpc::Role;
 use serde_json::json;
 
+use super::join::{InviteFlag, invite};
 use super::{ClusterFlag, SiteFlag};
 use crate::output::Output;
 
@@ -30,6 +31,8 @@ pub struct Add {
     at: String,
     #[command(flatten)]
     site: SiteFlag,
+    #[command(flatten)]
+    invite: InviteFlag,
 }
 
 #[derive(Args)]
@@ -46,19 +49,21 @@ pub struct Remove {
 impl Relay {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
-            Self::Add(add) => add.run(Control::add_relay, output).await,
+            Self::Add(add) => add.run(Role::Relay, &[], output).await,
             Self::Remove(remove) => remove.run(Control::remove_relay, output).await,
         }
     }
 }
 
 impl Add {
-    pub async fn run(
-        self,
-        add: impl FnOnce(&Control, &str) -> Result<(String, PathBuf)>,
-        output: Output,
-    ) -> Result<ExitCode> {
-        let add = async |it: &Control| self.site.place(it, &self.at, || add(it, &self.at));
+    pub async fn run(self, role: Role, workers: &[String], output: Output) -> Result<ExitCode> {
+        let server = NewServer::new(role, &self.at);
+        if self.invite.invite {
+            return invite(&self.cluster, &self.site, server, output).await;
+        }
+        let add = async |it: &Control| {
+            self.site.place(it, &self.at, it.add_server(server, workers)).await
+        };
         let (name, folder) = self.cluster.admit(add).await?;
         let (roster, folder) = (self.cluster.open()?.roster()?, folder.display().to_string());
         let workers = Vec::from_iter(roster.workers_of(&name).map(|worker| &worker.name));

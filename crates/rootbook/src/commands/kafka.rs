@@ -1,7 +1,7 @@
 //! `kafka`, which turns a topic's events into batches.
 
 use std::fmt::Write as _;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -10,16 +10,17 @@ use clap::Args;
 use jiff::SignedDuration;
 use rootbook_admin::Cluster;
 use rootbook_client::folder::files::{Readers, replace};
-use rootbook_exchange::{Amount, Row, SavedNote, Sign};
-use rootbook_kafka::{Connector, Cut, Places, Saved, Skips, Start, Topic};
+use rootbook_exchange::{Amount, Reason, Row, Rows, SavedNote, Sign};
+use rootbook_kafka::{Connector, Cut, Decided, Places, Skip, Skips, Start, Topic};
 use rootbook_node::stop_signal;
 use rootbook_protocol::{BatchId, BatchNumber};
 use serde_json::{Value, json};
+use tracing::Level;
 
 use super::ClusterFlag;
 use super::submit::Verdict;
 use super::threads::on_few_threads;
-use crate::output::{Output, note_exchange_warnings};
+use crate::output::{Output, note_at, note_exchange_warnings};
 
 #[derive(Args)]
 #[command(after_long_help = r#"Each record is one event, whose rows go into one batch:
@@ -90,8 +91,15 @@ impl Kafka {
             remembered: self.remember,
             most_held: self.hold_for,
         };
-        let tell = |Saved { id, batch, root }| {
-            Verdict::Saved { batch: BatchNumber(batch), root }.print(BatchId(id), output);
+        let tell = |decided| match decided {
+            Decided::Saved { id, batch, root } => {
+                Verdict::Saved { batch: BatchNumber(batch), root }.print(BatchId(id), output);
+            }
+            Decided::Limited { id, reason, event, rows } => {
+                let text = ways_on(&self.cluster.path, id, reason, event, &rows);
+                note_at(Level::ERROR, format_args!("id {id} waits: {text}"));
+                Verdict::Rejected(text).print(BatchId(id), output);
+            }
         };
         on_few_threads(async {
             output.never_wait()?;
@@ -105,7 +113,40 @@ impl Kafka {
     }
 }
 
-/// The ledger may be gone, so the notes come from its anchor. Each file appears whole or not at all.
+/// Writes the rows of a batch that breaks a limit, for the approver.
+fn ways_on(cluster: &Path, id: u64, reason: Reason, event: Option<Skip>, rows: &Rows) -> String {
+    let write = || {
+        let lines = rows.read()?.into_iter().map(|row| format!("{}\n", in_json(row)));
+        write_batch(&cluster.join("exchange"), "awaiting-approval", &String::from_iter(lines))
+    };
+    let approving = match write() {
+        Ok(file) => {
+            format!("Its rows are in {0}, for `rootbook approve {0} --id {id}`", file.display())
+        }
+        Err(error) => format!("Its rows cannot be written for that: {error:#}"),
+    };
+    match event {
+        Some(event) => format!(
+            "{}: {reason}. {approving}. To go on without it, start again with `--skip {event}`",
+            event.place()
+        ),
+        None => format!("{reason}. {approving}"),
+    }
+}
+
+/// It appears whole or not at all.
+fn write_batch(folder: &Path, name: &str, json_lines: &str) -> Result<PathBuf> {
+    // An empty file is no batch.
+    let (extension, text) = match json_lines.is_empty() {
+        true => ("csv", "account,asset,change\n"),
+        false => ("jsonl", json_lines),
+    };
+    let file = folder.join(format!("{name}.{extension}"));
+    replace(&file, text, Readers::Owner)?;
+    Ok(file)
+}
+
+/// The ledger may be gone, so the notes come from its anchor.
 async fn remake(
     cluster: &Cluster,
     topic: &Topic,
@@ -129,12 +170,8 @@ async fn remake(
             .remake(&cut, add)
             .await
             .with_context(|| format!("cannot make batch {batch} again"))?;
-        // An empty file is no batch.
-        let (file, rows) = match rows.is_empty() {
-            true => (format!("{id}.csv"), "account,asset,change\n"),
-            false => (format!("{id}.jsonl"), rows.as_str()),
-        };
-        replace(&Path::new(".").join(&file), rows, Readers::Owner)?;
+        let file = write_batch(Path::new("."), &id.to_string(), &rows)?;
+        let file = file.file_name().expect("it was named").to_string_lossy();
         let fields = json!({ "batch": batch, "id": id, "file": file });
         output.print(fields, format_args!("batch {batch}: --batch {file}"))?;
     }

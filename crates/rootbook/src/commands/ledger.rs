@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 use rootbook_control::Control;
+use rootbook_rpc::Role;
 
 use super::feed_servers::{Add, Remove};
 use super::split::{Split, Unsplit};
@@ -17,7 +18,12 @@ pub enum Ledger {
         #[command(flatten)]
         node: Add,
         /// Split it from the start, with a worker at each of these
-        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+        #[arg(
+            long,
+            value_name = "HOST:PORT,...",
+            value_delimiter = ',',
+            conflicts_with = "invite"
+        )]
         workers: Vec<String>,
     },
     /// Take a ledger node's vote away and shut it out, once the others can do without it
@@ -31,9 +37,7 @@ pub enum Ledger {
 impl Ledger {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
-            Self::Add { node, workers } => {
-                node.run(|it, at| it.add_ledger(at, &workers), output).await
-            }
+            Self::Add { node, workers } => node.run(Role::Ledger, &workers, output).await,
             Self::Remove(remove) => remove.run(Control::remove_ledger, output).await,
             Self::Split(split) => split.run(output).await,
             Self::Unsplit(unsplit) => unsplit.run(output).await,

@@ -7,6 +7,7 @@ mod books;
 mod can_stop;
 mod certificates;
 mod check;
+mod control;
 mod desk;
 mod dismiss;
 mod earlier_trust;
@@ -15,9 +16,11 @@ mod feed_servers;
 mod flows;
 mod heads;
 mod issue;
+mod join;
 mod jump;
 mod kafka;
 mod ledger;
+mod limits;
 mod max_rows;
 mod monitor;
 mod past;
@@ -71,12 +74,12 @@ impl ClusterFlag {
 
     /// Makes a change of members, and says on standard error who has yet to hear of it.
     async fn change<T>(&self, change: impl AsyncFnOnce(&Control) -> Result<T>) -> Result<T> {
-        self.change_if(Needs::MostLedgerNodes, change).await
+        self.change_if(Needs::Anchor, change).await
     }
 
     /// For a change that shuts nobody out.
     async fn admit<T>(&self, change: impl AsyncFnOnce(&Control) -> Result<T>) -> Result<T> {
-        self.change_if(Needs::MostOnceStarted, change).await
+        self.change_if(Needs::AnchorOnceStarted, change).await
     }
 
     async fn change_if<T>(
@@ -89,11 +92,9 @@ impl ClusterFlag {
         let (changed, unreached) = cluster.change_if(needs, change).await?;
         cluster.layout_warnings().iter().filter(|it| !warned.contains(it)).for_each(note);
         if !unreached.is_empty() {
+            let names = unreached.join(", ");
             note(format_args!(
-                "The roster has not reached {}. A node fetches it once it runs, but one of 0.3.0 \
-                 needs a copy of roster.toml{}.",
-                unreached.join(", "),
-                cluster.authority_advice()?
+                "The change has not reached {names}. A node fetches it once it runs."
             ));
         }
         Ok(changed)
@@ -121,8 +122,13 @@ struct SiteFlag {
 }
 
 impl SiteFlag {
-    fn place<T>(&self, cluster: &Control, at: &str, put: impl FnOnce() -> Result<T>) -> Result<T> {
-        cluster.in_site(self.site.as_ref(), at, put)
+    async fn place<T>(
+        &self,
+        cluster: &Control,
+        at: &str,
+        put: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        cluster.in_site(self.site.as_ref(), at, put).await
     }
 }
 

@@ -4,9 +4,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
+use rootbook_control::NewServer;
 use rootbook_protocol::SliceRange;
+use rootbook_rpc::Role;
 use serde_json::json;
 
+use super::join::{InviteFlag, invite};
 use super::{ClusterFlag, SiteFlag, StolenDelegateFlag};
 use crate::output::Output;
 
@@ -33,6 +36,8 @@ pub struct Add {
     /// Serve users plain HTTP, because a proxy in front ends TLS
     #[arg(long)]
     behind_proxy: bool,
+    #[command(flatten)]
+    invite: InviteFlag,
 }
 
 #[derive(Args)]
@@ -48,10 +53,14 @@ pub struct Remove {
 impl Prover {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
-            Self::Add(Add { cluster, at, site, slices, behind_proxy }) => {
+            Self::Add(Add { cluster, at, site, slices, behind_proxy, invite: flag }) => {
+                if flag.invite {
+                    let server = NewServer { role: Role::Prover, at: &at, slices, behind_proxy };
+                    return invite(&cluster, &site, server, output).await;
+                }
                 let (name, folder) = cluster
                     .admit(async |it| {
-                        site.place(it, &at, || it.add_prover(&at, slices, behind_proxy))
+                        site.place(it, &at, it.add_prover(&at, slices, behind_proxy)).await
                     })
                     .await?;
                 let folder = folder.display().to_string();
@@ -59,7 +68,7 @@ impl Prover {
                 output.print(json!({ "name": name, "folder": folder }), text)
             }
             Self::Remove(Remove { cluster, name, theft }) => {
-                cluster.change(async |it| it.withdraw_prover(&name, theft.stolen)).await?;
+                cluster.change(async |it| it.withdraw_prover(&name, theft.stolen).await).await?;
                 let text =
                     format!("Removed {name}. Stop it, and delete its folder.{}", theft.advice());
                 output.print(json!({ "name": name }), text)

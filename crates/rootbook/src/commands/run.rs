@@ -145,9 +145,11 @@ impl Move {
             Some(Role::Ledger) if *gone => Needs::AnyServer,
             Some(Role::Ledger) => Needs::HalfBesides(name),
             Some(_) if *gone => bail!("--gone is for ledger nodes"),
-            _ => Needs::MostOnceStarted,
+            _ => Needs::AnchorOnceStarted,
         };
-        cluster.change_if(needs, async |it| site.place(it, to, || it.move_node(name, to))).await?;
+        cluster
+            .change_if(needs, async |it| site.place(it, to, it.move_node(name, to)).await)
+            .await?;
         let text = format!(
             "{name} is now at {to}, with a new key.\nCopy {} there, with or without its data/, \
              and start it. The old node stops once it is told. Wipe what is left of it.",

@@ -1,6 +1,7 @@
 //! `signing-key`: the three steps that change the key which signs headers.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
@@ -13,9 +14,11 @@ use crate::output::{Output, note};
 
 #[derive(Subcommand)]
 pub enum SigningKey {
-    /// First: make the next key, and put it in the ledger nodes' folders
+    /// Take all three steps, while batches are being submitted
+    Change(Change),
+    /// First: make the next key, and give it to the ledger nodes
     Add(Step),
-    /// Second, once every ledger node has restarted with it: have the next batch hand over to it
+    /// Second, once every ledger node has it: have the next batch hand over to it
     Use(Step),
     /// Third, after that batch and one more: list the new key in trust.json, and take the old one out
     Retire(Retire),
@@ -37,6 +40,15 @@ pub struct Retire {
 }
 
 #[derive(Args)]
+pub struct Change {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// Give up after this many seconds. Running it again carries on
+    #[arg(long, value_name = "S", default_value_t = 60)]
+    timeout: u32,
+}
+
+#[derive(Args)]
 pub struct Step {
     #[command(flatten)]
     cluster: ClusterFlag,
@@ -45,8 +57,18 @@ pub struct Step {
 impl SigningKey {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
+            Self::Change(Change { cluster, timeout }) => {
+                let patience = Duration::from_secs(timeout.into());
+                let (key, Retired { last_batch, .. }) =
+                    cluster.change(async |it| it.change_signing_key(patience).await).await?;
+                let text = format!(
+                    "{key} signs from batch {} on. Publish trust.json and earlier-trust/, and destroy the old key.",
+                    last_batch + 1
+                );
+                output.print(json!({ "key": key, "last_batch": last_batch }), text)
+            }
             Self::Add(Step { cluster }) => {
-                let NextKey { key, file, is_new } =
+                let NextKey { key, file, is_new, lacking } =
                     cluster.admit(async |it| it.add_signing_key().await).await?;
                 let age = match is_new {
                     true => "",
@@ -55,9 +77,14 @@ impl SigningKey {
                               and then make another."
                     }
                 };
+                if !lacking.is_empty() {
+                    note(format_args!(
+                        "It has not reached {}. `use` sends it again.",
+                        lacking.join(", ")
+                    ));
+                }
                 let text = format!(
-                    "Wrote {file}, with the public key {key}.{age}\nCopy it to ledger nodes on other \
-                     machines, restart every ledger node one at a time, then run `signing-key use`."
+                    "Wrote {file}, with the public key {key}.{age}\nNow run `signing-key use`."
                 );
                 output.print(json!({ "key": key, "file": file }), text)
             }
@@ -88,9 +115,9 @@ impl SigningKey {
                     false => "Destroy it, and repeat this with --stolen if it may have leaked",
                 };
                 let text = format!(
-                    "The old key counts up to batch {last_batch}. {certificates}.\nCopy each node's and \
-                     auditor's trust.json from its folder here to its machine: with the top one, \
-                     an auditor of 0.3.0 stalls at its next start. Publish the top trust.json, \
+                    "The old key counts up to batch {last_batch}. {certificates}.\nSend each auditor that does not follow the control \
+                     record its trust.json from its folder here: with the top one, an auditor of \
+                     0.3.0 stalls at its next start. Publish the top trust.json, \
                      which passes receipts from batch {} on, and earlier-trust/ for older ones.",
                     last_batch + 1
                 );

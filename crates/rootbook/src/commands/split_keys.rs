@@ -17,11 +17,11 @@ pub struct SplitKeys {
 
 impl SplitKeys {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        self.cluster.admit(async |it| it.split_keys()).await?;
+        self.cluster.admit(async |it| it.split_keys().await).await?;
         let text = "The keys that change the cluster are in admin/, so exchange/ can only submit and ask. \
             The monitor's key is in monitor/, the backup's in backup/, the web tier's in \
-            issuer/, and the signing keys in offline/.\nCopy trust.json to nodes on \
-            other machines, and publish trust.json. Then hand out those folders, and change the \
+            issuer/, and the signing keys in offline/.\nPublish \
+            trust.json. Then hand out those folders, and change the \
             keys that were in other copies of exchange/: if those had ca-key.pem, with `certificates add \
             --authority`.";
         output

@@ -85,7 +85,9 @@ impl Add {
         };
         let batch = read(self.notation.mark()).with_context(|| name_of(&self.file))?;
 
-        let flows = self.flows.read(&self.file)?;
+        // A replacement with no rows drops the batch, and its flows with it.
+        let is_dropping = self.replace && batch.rows.count() == 0;
+        let flows = self.flows.read(&self.file)?.or(is_dropping.then(Default::default));
 
         let spool = spool::Spool::create(&self.spool)?;
         let replaced = if self.replace { spool.batches_with(self.id.0)? } else { BTreeSet::new() };

@@ -9,8 +9,8 @@ use clap::Subcommand;
 
 use super::threads::{on_every_core, on_this_thread};
 use super::{
-    anchor, auditor, backup, books, can_stop, certificates, check, desk, dismiss, explain,
-    feed_servers, issue, kafka, ledger, max_rows, monitor, past,
+    anchor, auditor, backup, books, can_stop, certificates, check, control, desk, dismiss, explain,
+    feed_servers, issue, join, kafka, ledger, limits, max_rows, monitor, past,
 };
 use super::{
     prove, prover, reconcile, run, signing_key, sites, split_keys, spool, status, stream, submit,
@@ -192,6 +192,8 @@ impl Audit {
 pub enum Operate {
     /// Run one node in the foreground
     Node(run::Node),
+    /// Make a node's folder on its own machine, from a token
+    Join(join::Join),
     /// Make a ledger node's data on its machine, after `init --no-data`
     Genesis(books::Genesis),
     /// Serve a live status page, and all nodes' metrics for Prometheus
@@ -204,6 +206,10 @@ pub enum Operate {
     Sites(sites::Sites),
     /// Show or raise the most rows in one batch. Exits 1 if nodes must restart first
     MaxRows(max_rows::MaxRows),
+    /// Show or set how far one batch may move each asset's total
+    Limits(limits::Limits),
+    /// With the approver's key, let one batch pass the limits
+    Approve(limits::Approve),
     /// Let a restarted ledger go on without witnesses that are gone
     Dismiss(dismiss::Dismiss),
     /// Look for damage in a stopped node's data
@@ -232,6 +238,9 @@ pub enum Operate {
     /// Change members' TLS keys, or the cluster's authority. No node restarts
     #[command(subcommand)]
     Certificates(certificates::Certificates),
+    /// Show who changed the cluster, or set who may
+    #[command(subcommand)]
+    Control(control::Control),
     /// Move the anchor, or replace one that is lost
     #[command(subcommand)]
     Anchor(anchor::Anchor),
@@ -245,12 +254,15 @@ impl Operate {
     fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Node(node) => node.run(output),
+            Self::Join(join) => on_this_thread(join.run(output)),
             Self::Genesis(genesis) => on_this_thread(genesis.run(output)),
             Self::Monitor(monitor) => on_this_thread(monitor.run(output)),
             Self::Trace(trace) => on_this_thread(trace.run(output)),
             Self::CanStop(question) => on_this_thread(question.run(output)),
             Self::Sites(sites) => sites.run(output),
             Self::MaxRows(limit) => on_this_thread(limit.run(output)),
+            Self::Limits(limits) => on_this_thread(limits.run(output)),
+            Self::Approve(batch) => on_this_thread(batch.run(output)),
             Self::Dismiss(names) => on_this_thread(names.run(output)),
             Self::Check(check) => check.run(output),
             Self::Backup(backup) => on_every_core(backup.run(output)),
@@ -262,6 +274,7 @@ impl Operate {
             Self::Prover(prover) => on_this_thread(prover.run(output)),
             Self::SigningKey(step) => on_this_thread(step.run(output)),
             Self::Certificates(step) => on_this_thread(step.run(output)),
+            Self::Control(control) => on_this_thread(control.run(output)),
             Self::Anchor(step) => on_every_core(step.run(output)),
             Self::Upgrade(upgrade) => on_every_core(upgrade.run(output)),
             Self::SplitKeys(separate) => on_this_thread(separate.run(output)),

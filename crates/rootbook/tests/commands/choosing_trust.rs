@@ -264,8 +264,9 @@ fn a_demand_on_a_group_holds_only_for_the_batches_of_its_time() {
     let mut trust: Trust = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
     trust.require.push(Requirement { at_least: 1, open: false, group: Some("regulators".into()) });
     shell.write("c/trust.json", serde_json::to_string(&trust).unwrap());
-    let roster = "c/exchange/roster.toml";
-    shell.write(roster, shell.read(roster).replace("# trust file", "# edited"));
+    shell.run("desk add -c c").fails_with("control apply c/trust.json.edited");
+    shell.run("control apply -c c c/trust.json.edited").succeeds();
+    shell.run("verify receipt-1 --trust c").succeeds();
     pay(&shell, 2);
     enrol(&shell, "other", "--require 2").succeeds();
     for who in ["--trust c", "--desk c/desk", "--auditor c/auditor-1"] {

@@ -35,7 +35,10 @@ fn with_desk() -> (Shell, Running) {
 #[test]
 fn the_desk_gets_the_exchanges_answers() {
     let (shell, _up) = with_desk();
-    assert_eq!(shell.list("d"), ["ca.pem", "cert.pem", "key.pem", "roster.toml", "trust.json"]);
+    assert_eq!(
+        shell.list("d"),
+        ["ca.pem", "cert.pem", "control-0.json", "key.pem", "roster.toml", "trust.json"]
+    );
     let ask =
         |line: &str| ["--desk d", "-c c"].map(|who| shell.run(&format!("{line} {who}")).succeeds());
     let verify = |text: String| shell.pipe(&text, "verify - --trust c/trust.json --json").json(0);

@@ -92,8 +92,10 @@ fn an_auditors_statements_outlast_its_key_unless_that_is_stolen() {
     });
 
     shell.run(&format!("{revoke} --stolen")).succeeds();
+    let with_theft = shell.read(files[1]);
     shell.write(files[1], newest);
-    shell.run("desk add -c c").fails_with("an old copy");
+    shell.run("desk add -c c").succeeds();
+    assert_eq!(shell.read(files[1]), with_theft);
     shell.run(&format!("{revoke} --not-stolen")).succeeds();
     let assert_void = |flags: &str| {
         shell.run(&format!("verify old-auditors {flags}")).fails_with("signed");

@@ -21,6 +21,7 @@ mod inputs;
 mod issuing;
 mod kafka;
 mod lasting_evidence;
+mod limits;
 mod lost_folders;
 mod manual;
 mod members;

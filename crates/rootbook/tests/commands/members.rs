@@ -186,9 +186,10 @@ fn an_old_trust_file_or_roster_undoes_no_change() {
         let old = Vec::from_iter(stale.iter().map(|file| (*file, shell.read(file))));
         let put_back = || old.iter().for_each(|(file, text)| shell.write(file, text));
         shell.run(&format!("auditor {change} -c c")).succeeds();
-        let newest = handed_out();
+        let (newest, own) = (handed_out(), [trust, roster].map(|it| shell.read(it)));
         put_back();
-        shell.run("split-keys -c c").fails_with("an old copy");
+        shell.run("split-keys -c c").succeeds();
+        assert_eq!([trust, roster].map(|it| shell.read(it)), own, "{change}");
         assert_eq!(handed_out(), newest, "{change}");
         // That is also what a change leaves when it is cut short, and a repeat finishes it.
         shell.run(&format!("auditor {} -c c", change.replace("batch 9", "batch 10"))).succeeds();
@@ -197,20 +198,20 @@ fn an_old_trust_file_or_roster_undoes_no_change() {
 }
 
 #[test]
-fn a_change_that_an_old_trust_file_stops_has_replaced_no_key() {
+fn a_change_of_keys_puts_an_old_trust_file_right_and_hands_it_to_nobody() {
     let shell = Shell::with_cluster("--ledgers 1 --provers 1 --relays 1 --auditors 6");
     let old = shell.read("c/trust.json");
     shell.run("auditor revoke -c c --name auditor-6 --last-batch 0 --stolen").succeeds();
     shell.run("certificates add -c c").succeeds();
-    shell.write("c/trust.json", old);
-    let state = || (shell.list("c"), shell.read("c/relay-1/key.pem"));
+    let state = || ["c/trust.json", "c/relay-1/trust.json"].map(|it| shell.read(it));
     let before = state();
     for change in [
         "move -c c relay-1 --to 127.0.0.1:1",
-        "prover add -c c --at 127.0.0.1:1",
+        "prover add -c c --at 127.0.0.1:2",
         "certificates use -c c",
     ] {
-        shell.run(change).fails_with("an old copy");
+        shell.write("c/trust.json", &old);
+        shell.run(change).succeeds();
         assert_eq!(state(), before, "{change}");
     }
 }

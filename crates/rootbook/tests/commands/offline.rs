@@ -51,6 +51,7 @@ fn init_is_all_or_nothing() {
     shell.run(&format!("init c --genesis books.csv {SMALL}")).succeeds();
     let nodes = [
         "admin",
+        "approver",
         "auditor-1",
         "auditor-2",
         "backup",
@@ -96,7 +97,7 @@ fn each_folder_holds_its_own_keys_and_no_others() {
             node_keys.push(text);
         }
     }
-    assert_eq!(node_keys.len(), 12);
+    assert_eq!(node_keys.len(), 13);
 }
 
 #[test]

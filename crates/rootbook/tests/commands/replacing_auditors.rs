@@ -178,11 +178,18 @@ fn no_receipt_is_given_that_a_higher_demand_would_fail_once_it_is_published() {
         .map(|folder| shell.start(&format!("node {folder}")));
     shell.submit(BatchId(1), "1001,BTC,1").json(0);
     await_receipt(&shell, "--batch 1");
+    let lower = shell.read("far/trust.json");
     newcomer(&shell, "second")("--require 2").succeeds();
+    // As between the two records of that change, of which the first only announces the demand.
+    shell.write("far/trust.json", lower);
     shell.submit(BatchId(2), "1001,BTC,1").json(0);
     shell.wait_for_node("auditor-1", "ready", Some(BatchNumber(2)));
     shell.wait_for_node("prover-1", "ready", Some(BatchNumber(2)));
 
+    crate::shell::eventually("the proof server has the lower one again", || {
+        let nodes = shell.run("status -c c --json").json(0)["nodes"].to_string();
+        nodes.contains("lacks an auditor")
+    });
     let earlier = await_receipt(&shell, "--batch 1 --trust far/trust.json");
     shell.pipe(&earlier, "verify - --trust c").succeeds();
     shell

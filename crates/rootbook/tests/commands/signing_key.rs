@@ -37,7 +37,6 @@ fn followers_and_receipts_cross_a_change_of_key() {
     assert!(shell.run("signing-key use -c c").succeeds().starts_with("No key is changing"));
     let added = shell.run("signing-key add -c c --json").json(0);
     assert_eq!(shell.run("signing-key add -c c --json").json(0), added);
-    shell.run("signing-key use -c c").fails_with("ledger-");
     let mut restart_ledgers = |batch| {
         for name in ledgers {
             running.remove(0).stop(Signal::TERM);
@@ -45,8 +44,8 @@ fn followers_and_receipts_cross_a_change_of_key() {
             shell.wait_for_node(name, "ready", Some(batch));
         }
     };
-    restart_ledgers(BatchNumber(1));
     assert_eq!(shell.run("signing-key use -c c --json").json(0)["key"], added["key"]);
+    restart_ledgers(BatchNumber(1));
     assert!(shell.run("signing-key use -c c").succeeds().starts_with("The next batch hands over"));
     shell.run("signing-key retire -c c").fails_with("submit a batch");
     for id in [2, 3].map(BatchId) {
@@ -116,13 +115,13 @@ fn a_folder_that_lacks_the_key_in_force_neither_uses_the_old_one_nor_replaces_th
         shell.run(&format!("signing-key {step} -c c")).fails_with("copy the newest");
     }
 
-    // With an old trust file too, only a ledger node's folder shows it.
+    // An old trust file changes nothing, since commands go by the control record.
     shell.write("c/ledger-1/signing-key-2.pem", &in_force);
     shell.write("c/trust.json", old_trust);
     let withdrawn = shell.read("c/ledger-1/trust.json");
-    shell.run("signing-key retire -c c").fails_with("it is an old copy");
+    shell.run("signing-key retire -c c").succeeds();
     assert_eq!(shell.read("c/ledger-1/trust.json"), withdrawn);
-    shell.run("signing-key add -c c").fails_with("signs already");
+    assert_eq!(shell.run("signing-key add -c c --json").json(0)["file"], "signing-key-3.pem");
     assert_eq!(shell.read("c/ledger-1/signing-key-2.pem"), in_force);
     assert!(!shell.path("c/offline/signing-key-2.pem").exists());
     shell.write("c/offline/signing-key-2.pem", shell.read("c/offline/signing-key-1.pem"));

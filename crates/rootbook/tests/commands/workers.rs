@@ -41,7 +41,9 @@ fn a_split_ledger_gives_the_roots_of_a_whole_one_and_its_workers_hold_no_keys() 
             let files = shell.list("c/ledger-2-worker-2");
             let is_allowed = |file: &String| {
                 own.contains(&&**file)
-                    || ["roster.toml", "trust.json"].iter().any(|it| file.starts_with(it))
+                    || ["roster.toml", "trust.json", "control-"]
+                        .iter()
+                        .any(|it| file.starts_with(it))
             };
             assert!(files.iter().all(is_allowed), "{files:?}");
             assert_eq!(

@@ -31,32 +31,28 @@ fn an_old_copy_of_the_folder_learns_from_the_store_who_was_shut_out() {
         let names = runtime.block_on(objects.list("forever/rosters/", None, 100)).unwrap();
         names.iter().any(|name| name.contains(&newest.to_string()))
     });
+    eventually("the store has the record", || {
+        runtime.block_on(objects.list("forever/control/", None, 100)).unwrap().len() == 2
+    });
     shell.run("backup -c c backup").succeeds();
     site.nodes().iter().for_each(|name| kill(&site, &[name]));
 
-    // Here only the backup can tell.
-    let names = ["forever/rosters/", "forever/traces-of-rosters/"]
-        .map(|folder| runtime.block_on(objects.list(folder, None, 100)).unwrap())
-        .concat();
-    let taken_out = Vec::from_iter(names.iter().map(|name| {
-        let stored = runtime.block_on(objects.read(name)).unwrap().unwrap();
-        runtime.block_on(objects.remove(name)).unwrap();
-        (name, stored)
-    }));
-    shell.run("restore -c copy backup --drill").fails_with("it is an old copy");
-    for (name, stored) in taken_out {
-        _ = runtime.block_on(objects.create(name, stored)).unwrap();
-    }
-
     let roster = shell.read("copy/exchange/roster.toml");
-    shell.run("restore -c copy --drill").fails_with("it is an old copy");
-    shell.run("restore -c c --drill").succeeds();
+    shell.run("restore -c copy --drill").succeeds();
     assert_eq!(shell.read("copy/exchange/roster.toml"), roster);
 
-    shell.run("restore -c copy").fails_with("it is an old copy");
-    site.copy("c/trust.json", "copy/trust.json");
-    shell.run("restore -c copy --drill").succeeds();
-    shell.run("restore -c copy").succeeds();
+    // Here only the backup can tell.
+    for kind in ["rosters", "control"] {
+        for folder in
+            [format!("{kind}/"), format!("forever/{kind}/"), format!("forever/traces-of-{kind}/")]
+        {
+            for name in runtime.block_on(objects.list(&folder, None, 100)).unwrap() {
+                runtime.block_on(objects.remove(&name)).unwrap();
+            }
+        }
+    }
+    shell.run("restore -c copy backup").succeeds();
+    assert_eq!(shell.read("copy/trust.json"), shell.read("c/trust.json"));
     assert!(!has_desk("copy"));
 }
 

@@ -187,9 +187,11 @@ fn a_relay_on_another_machine_must_have_shut_the_old_ledger_out() {
     site.lose_ledger("old");
     site.shell.wait_for_node("relay-1", "stale", None);
     site.wait_for_followers();
-    // It cannot check the new roster, as a relay of 0.3.0 cannot.
+    // With neither, it can check no new roster.
+    site.rename("far/control-0.json", "first-record");
     site.shell.write("far/ca.pem", "");
-    restore(&site, "--timeout 3").fails_with("Copy the new roster.toml");
+    restore(&site, "--timeout 3").fails_with("relay-1");
+    site.rename("first-record", "far/control-0.json");
     site.copy("c/exchange/ca.pem", "far/ca.pem");
     resume(&site, "");
     assert_eq!(site.shell.read("far/roster.toml"), site.shell.read("c/exchange/roster.toml"));

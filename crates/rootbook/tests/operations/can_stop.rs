@@ -103,7 +103,9 @@ fn a_proof_server_that_missed_a_trust_file_is_no_spare() {
     crate::rosters::send_far(&site, "prover-1");
     let made = shell.run("auditor keygen outside --name maker --json").json(0);
     let key = made["key"].as_str().unwrap();
+    let old = shell.read("far-prover-1/trust.json");
     shell.run(&format!("auditor enrol -c c --name maker --key {key} --require 1")).succeeds();
+    shell.write("far-prover-1/trust.json", old);
     eventually("only it says so", || {
         let mut nodes = site.status();
         nodes.retain(|it| it["detail"].to_string().contains("lacks an auditor"));

@@ -94,6 +94,8 @@ fn a_node_with_its_old_key_behind_a_gateway_is_not_taken_for_dead() {
     let _gateway = put_behind_gateways(&site, &["relay-1"], Duration::ZERO);
     crate::shut_out::send_copy_far(&site, "relay-1");
     site.shell.run("certificates add -c c relay-1").succeeds();
-    site.shell.run("certificates use -c c").succeeds();
+    crate::shut_out::undone_at_the_relay(&site, || {
+        _ = site.shell.run("certificates use -c c").succeeds()
+    });
     site.shell.run("certificates retire -c c").fails_with("a node has its old key");
 }

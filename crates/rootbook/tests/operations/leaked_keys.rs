@@ -92,7 +92,11 @@ fn an_old_copy_of_the_folder_does_not_trust_a_stolen_key_again() {
     hand_over(&site);
     site.shell.run("signing-key retire -c c --stolen").succeeds();
     let add = format!("relay add -c copy --at 127.0.0.1:{}", own_ports());
-    site.shell.run(&add).fails_with("old copy");
+    let files = || ["c/trust.json", "c/relay-1/trust.json"].map(|it| site.shell.read(it));
+    let withdrawn = files();
+    site.shell.run(&add).succeeds();
+    assert_eq!(files(), withdrawn);
+    assert_eq!(site.shell.read("copy/trust.json"), withdrawn[0]);
 }
 
 #[test]
@@ -103,12 +107,10 @@ fn an_old_copy_of_the_folder_makes_no_key_to_replace_the_one_in_force() {
     site.shell.run("signing-key add -c copy").fails_with("a signing key that this folder lacks");
     site.pay(1);
     site.shell.run("signing-key retire -c c").succeeds();
-    site.shell.run("signing-key add -c copy").fails_with("a signing key that this folder lacks");
+    site.shell.run("signing-key add -c copy").fails_with("the signing key in force is not here");
     assert!(!site.shell.path("copy/offline/signing-key-2.pem").exists());
 
-    // With the newest trust file it can change members, but not write a ledger node's folder.
-    site.copy("c/trust.json", "copy/trust.json");
-    site.copy("c/trust.json", "copy/exchange/trust.json");
+    // It can change members, but not write a ledger node's folder.
     let moved = format!("move -c copy ledger-1 --to 127.0.0.1:{}", own_ports());
     site.shell.run(&moved).fails_with("the signing key in force is not here");
 }
@@ -123,7 +125,7 @@ fn a_copy_that_the_servers_refuse_does_not_pass_for_a_cluster_that_has_never_sta
         site.shell.run(&format!("certificates {step} -c c")).succeeds();
     }
     let add = format!("relay add -c copy --at 127.0.0.1:{}", own_ports());
-    site.shell.run(&add).fails_with("it takes most ledger nodes");
+    site.shell.run(&add).fails_with("no word from ledger-1");
 }
 
 #[test]

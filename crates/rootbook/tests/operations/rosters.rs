@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use rootbook_control::Control;
+use rootbook_client::folder::SignedRoster;
+use rootbook_control::{Control, Refused};
 use rootbook_rpc::Route;
 use rustix::process::Signal;
 
@@ -88,12 +89,12 @@ async fn no_older_altered_or_foreign_roster_is_taken() {
 #[test]
 fn a_damaged_authority_file_is_handed_to_nobody() {
     let shell = Shell::with_cluster(SMALL);
-    let (sound, cluster) =
-        (shell.read("c/relay-1/ca.pem"), Control::open(&shell.path("c")).unwrap());
+    let sound = shell.read("c/relay-1/ca.pem");
     for damaged in [&sound[..100], &Shell::with_cluster(SMALL).read("c/relay-1/ca.pem")] {
         shell.write("c/exchange/ca.pem", damaged);
-        assert!(cluster.add_relay("127.0.0.1:1").unwrap_err().to_string().contains("ca.pem"));
+        shell.run(&format!("relay add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
         assert_eq!(shell.read("c/relay-1/ca.pem"), sound);
+        assert_eq!(shell.read("c/exchange/ca.pem"), sound);
     }
 }
 
@@ -149,30 +150,6 @@ fn adding_a_node_again_with_other_workers_is_refused() {
     add(&format!("{workers},127.0.0.1:{}", port + 2)).fails_with("ledger split");
 }
 
-/// It has the higher number. Taken up, it would shut out voters, and no command could list them again.
-#[tokio::test]
-async fn a_roster_that_an_old_copy_signed_while_out_of_touch_undoes_no_change_of_ledger_nodes() {
-    for (change, undone) in
-        [("add --at 127.0.0.1:PORT", "ledger-4"), ("remove ledger-3", "ledger-3")]
-    {
-        let site = Site::running(SMALL);
-        let shell = &site.shell;
-        std::fs::create_dir(shell.path("copy")).unwrap();
-        site.copy("c/admin", "copy/admin");
-        site.copy("c/exchange", "copy/exchange");
-        site.copy("c/trust.json", "copy/trust.json");
-        let change = change.replace("PORT", &own_ports().to_string());
-        shell.run(&format!("ledger {change} -c c")).succeeds();
-        let (newest, copy) = (shell.read(NEWEST), Control::open(&shell.path("copy")).unwrap());
-        let at = format!("127.0.0.1:{}", own_ports());
-        copy.add_relay(&at).unwrap();
-
-        shell.run(&format!("relay add -c copy --at {at}")).fails_with(undone);
-        assert!(copy.spread().await.unwrap().contains(&"relay-1".to_owned()));
-        assert_eq!(shell.read("c/relay-1/roster.toml"), newest);
-    }
-}
-
 /// Only what is needed to sign, as a copy that is kept off site has.
 pub fn copy_without_nodes(site: &Site) -> Control {
     std::fs::create_dir(site.shell.path("copy")).unwrap();
@@ -182,32 +159,41 @@ pub fn copy_without_nodes(site: &Site) -> Control {
     Control::open(&site.shell.path("copy")).unwrap()
 }
 
+/// As a release without control records would sign one from an old copy. It has the higher number.
+fn rival_roster(copy: &Control) -> String {
+    let old = copy.folder("exchange").signed_roster().unwrap();
+    let authority = copy.authority().unwrap();
+    SignedRoster::sign(&old.roster, 2 * old.number, Some(&old), authority.key()).unwrap().text
+}
+
 #[tokio::test]
-async fn an_old_copy_that_signed_while_out_of_touch_undoes_nothing_and_is_told_how_to_go_on() {
-    for (change, undone) in [
-        ("auditor revoke --name auditor-2 --require 1", "auditor-2"),
-        ("prover remove prover-1", "prover-1"),
-        ("prover add --at 127.0.0.1:PORT", "prover-3"),
+async fn an_old_copy_that_has_not_caught_up_undoes_nothing_and_then_goes_on() {
+    for (change, name, is_listed) in [
+        ("auditor revoke --name auditor-2 --require 1", "auditor-2", false),
+        ("prover remove prover-1", "prover-1", false),
+        ("prover add --at 127.0.0.1:PORT", "prover-3", true),
+        ("ledger add --at 127.0.0.1:PORT", "ledger-4", true),
+        ("ledger remove ledger-3", "ledger-3", false),
     ] {
         let site = Site::running(WITH_SPARES);
         let (shell, copy) = (&site.shell, copy_without_nodes(&site));
+        let rival = rival_roster(&copy);
         shell.run(&format!("{} -c c", change.replace("PORT", &own_ports().to_string()))).succeeds();
-        let newest = shell.read(NEWEST);
-        copy.add_relay(&format!("127.0.0.1:{}", own_ports())).unwrap();
+        let (newest, trust) = (shell.read(NEWEST), shell.read("c/trust.json"));
+        let at = format!("127.0.0.1:{}", own_ports());
+        let refusal = copy.add_relay(&at).await.unwrap_err();
+        assert_eq!(refusal.downcast_ref(), Some(&Refused::Overtaken), "{change}: {refusal:#}");
 
-        assert!(copy.spread().await.unwrap().contains(&"relay-1".to_owned()), "{change}");
+        let relay = copy.transport().unwrap().peer("relay-1");
+        assert!(relay.post(Route::OfferRoster.path(), rival.clone()).send().await.is_err());
         assert_eq!(shell.read("c/relay-1/roster.toml"), newest);
-        shell.write("c/relay-1/roster.toml", shell.read("copy/exchange/roster.toml"));
+        shell.write("c/relay-1/roster.toml", rival);
         eventually("the file is put right", || shell.read("c/relay-1/roster.toml") == newest);
-        let add = format!("relay add -c copy --at 127.0.0.1:{}", own_ports());
-        shell.run(&add).fails_with(undone);
-        shell.run("restore -c copy b").fails_with("out of date");
 
-        shell.write("copy/exchange/roster.toml", &newest);
-        shell.write("copy/trust.json", shell.read("c/trust.json"));
-        shell.write("copy/exchange/trust.json", shell.read("c/trust.json"));
-        shell.run(&add).succeeds();
+        shell.run(&format!("relay add -c copy --at {at}")).succeeds();
+        assert_eq!(copy.roster().unwrap().named(name).is_some(), is_listed, "{change}");
         assert_eq!(shell.read("c/relay-1/roster.toml"), shell.read("copy/exchange/roster.toml"));
+        assert_eq!(shell.read("copy/trust.json"), trust);
     }
 }
 
@@ -224,26 +210,19 @@ fn a_member_that_missed_many_editions_catches_up() {
 
 /// It was away, so it had no later roster to hold against the old copy's.
 #[test]
-fn a_node_that_took_an_old_copys_roster_passes_it_to_nobody_and_can_be_put_right() {
+fn a_node_that_took_an_old_copys_roster_passes_it_to_nobody_and_is_put_right() {
     let site = Site::running(SMALL);
     let (shell, copy) = (&site.shell, copy_without_nodes(&site));
     send_far(&site, "relay-1");
     site.stop("../far-relay-1", Signal::KILL);
     add_prover(shell, "c");
-    let newest = shell.read(NEWEST);
-    copy.add_relay(&format!("127.0.0.1:{}", own_ports())).unwrap();
-    shell.write("far-relay-1/roster.toml", shell.read("copy/exchange/roster.toml"));
+    shell.write("far-relay-1/roster.toml", rival_roster(&copy));
     site.start("../far-relay-1");
     shell.wait_for_node("relay-1", "ready", None);
-    shell.run("prover remove -c c prover-2").fails_with("relay-1");
-    assert_eq!(shell.read("c/ledger-1/roster.toml"), newest);
-
-    site.stop("../far-relay-1", Signal::KILL);
-    shell.write("far-relay-1/roster.toml", &newest);
-    site.start("../far-relay-1");
-    shell.wait_for_node("relay-1", "ready", None);
-    add_prover(shell, "c");
-    assert_eq!(shell.read("far-relay-1/roster.toml"), shell.read(NEWEST));
+    shell.run("prover remove -c c prover-2").succeeds();
+    for folder in ["c/ledger-1", "far-relay-1"] {
+        assert_eq!(shell.read(&format!("{folder}/roster.toml")), shell.read(NEWEST));
+    }
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn every_key_and_the_authority_change_with_no_restart() {
             &site,
             &format!("auditor enrol --name maker --require 1 --key {}", key.as_str().unwrap()),
         );
-        assert_eq!(step(&site, "certificates use")["members"].as_array().unwrap().len(), 10);
+        assert_eq!(step(&site, "certificates use")["members"].as_array().unwrap().len(), 11);
         assert_eq!(step(&site, "certificates retire")["unchecked"], serde_json::json!([]));
     });
     site.assert_sound();
@@ -83,48 +83,39 @@ fn no_next_key_is_used_before_a_distant_node_has_the_roster_that_lists_it() {
     site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(0)));
     let deliver = |file: &str| site.copy(&format!("c/relay-1/{file}"), &format!("far/{file}"));
     site.under_load(|| {
-        // It cannot check a new roster, as a relay of 0.3.0 cannot.
+        // With neither, it can check no new roster.
+        site.rename("far/control-0.json", "first-record");
         site.shell.write("far/ca.pem", "");
         step(&site, "certificates add relay-1 ledger-1");
         site.shell.run("certificates use -c c").fails_with("relay-1");
-        ["roster.toml", "ca.pem"].into_iter().for_each(deliver);
+        ["control-0.json", "ca.pem"].into_iter().for_each(deliver);
         step(&site, "certificates use");
-        site.shell.run("certificates retire -c c").fails_with("relay-1");
-        ["key.pem", "cert.pem"].into_iter().for_each(deliver);
         step(&site, "certificates retire");
     });
     site.assert_sound();
 }
 
 #[test]
-fn no_step_is_taken_before_a_distant_node_has_the_files_of_the_last() {
+fn a_distant_node_is_sent_the_key_that_its_folder_here_gets() {
     let site = Site::running(SMALL);
     site.stop("relay-1", Signal::TERM);
     site.copy("c/relay-1", "far");
     site.start("../far");
     site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(0)));
-    let deliver = |files: &[&str]| {
-        files
-            .iter()
-            .for_each(|file| site.copy(&format!("c/relay-1/{file}"), &format!("far/{file}")));
-    };
     site.under_load(|| {
-        step(&site, "certificates add --authority");
-        site.shell.run("certificates use -c c").fails_with("relay-1");
-        deliver(&["ca.pem"]);
-        step(&site, "certificates use");
-        site.shell.run("certificates retire -c c").fails_with("relay-1");
-        deliver(&["key.pem", "cert.pem"]);
-        step(&site, "certificates retire");
-        deliver(&["ca.pem"]);
-        let has_retired = || !site.shell.read("far/roster.toml").contains("second_keys");
-        eventually("the roster needs no copying", has_retired);
+        for line in ["certificates add --authority", "certificates use", "certificates retire"] {
+            step(&site, line);
+        }
     });
+    for file in ["key.pem", "cert.pem", "ca.pem", "roster.toml"] {
+        let [here, there] = ["c/relay-1", "far"].map(|it| site.shell.read(&format!("{it}/{file}")));
+        assert_eq!(here, there);
+    }
     site.assert_sound();
 }
 
 #[test]
-fn a_restore_says_that_a_distant_node_lacks_the_new_authority() {
+fn a_restore_in_the_middle_of_a_change_of_authority_needs_no_file_copied() {
     let site = Site::running(SMALL);
     site.stop("relay-1", Signal::TERM);
     site.copy("c/relay-1", "far");
@@ -133,8 +124,6 @@ fn a_restore_says_that_a_distant_node_lacks_the_new_authority() {
     site.shell.run("backup -c c b").succeeds();
     step(&site, "certificates add --authority");
     site.lose_ledger("lost");
-    site.shell.run("restore -c c b --timeout 5").fails_with("first copy ca.pem");
-    site.copy("c/relay-1/ca.pem", "far/ca.pem");
     site.shell.run("restore -c c b").succeeds();
 }
 

@@ -21,6 +21,17 @@ pub fn send_copy_far(site: &Site, name: &str) {
     }
 }
 
+/// Leaves the far relay on the key that it had before `change`.
+pub fn undone_at_the_relay(site: &Site, change: impl FnOnce()) {
+    let files = ["far-relay-1/key.pem", "far-relay-1/cert.pem"];
+    let old = files.map(|file| site.shell.read(file));
+    change();
+    site.stop("../far-relay-1", Signal::TERM);
+    files.iter().zip(old).for_each(|(file, text)| site.shell.write(file, text));
+    site.start("../far-relay-1");
+    site.shell.wait_for_node("relay-1", "ready", None);
+}
+
 fn move_node(shell: &Shell, name: &str) {
     shell.run(&format!("move -c c {name} --to 127.0.0.1:{}", own_ports())).succeeds();
 }
@@ -72,15 +83,15 @@ fn an_auditor_leaves_a_relay_that_was_removed_and_still_answers() {
 }
 
 #[test]
-fn a_change_needs_most_ledger_nodes_unless_it_moves_one_that_is_gone() {
+fn with_a_folder_anchor_a_change_needs_a_ledger_node_unless_it_moves_one_that_is_gone() {
     let site = Site::running(WITH_SPARES);
     let (shell, before) = (&site.shell, site.shell.read(NEWEST));
     LEDGERS.iter().for_each(|name| send_copy_far(&site, name));
     let add = format!("relay add --at 127.0.0.1:{}", own_ports());
-    for name in ["../far-ledger-1", "../far-ledger-2"] {
+    for name in ["../far-ledger-1", "../far-ledger-2", "../far-ledger-3"] {
         site.stop(name, Signal::TERM);
     }
-    for others in [&[][..], &["../far-ledger-3", "relay-1", "prover-1", "prover-2"]] {
+    for others in [&[][..], &["relay-1", "prover-1", "prover-2"]] {
         others.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
         for change in [REVOKE, &add] {
             shell.run(&format!("{change} -c c")).fails_with("no word from ledger-1, ledger-2");
@@ -129,28 +140,30 @@ fn nodes_can_be_moved_while_no_server_runs_only_if_the_ledger_awaits_a_start() {
     LEDGERS.iter().for_each(|name| shell.configure(name, "host = \"elsewhere.invalid\""));
     move_node(&shell, "relay-1");
     move_node(&shell, "ledger-1");
-    shell.run(&format!("{REVOKE} -c c")).fails_with("no word from ledger-2, ledger-3");
+    shell.run(&format!("{REVOKE} -c c")).fails_with("there is no word from");
 
     for name in LEDGERS {
         fs::remove_dir_all(shell.path(&format!("c/{name}/data"))).unwrap();
     }
     let again = format!("move -c c ledger-2 --to 127.0.0.1:{}", own_ports());
-    shell.run(&again).fails_with("it takes some server");
+    shell.run(&again).fails_with("there is no word from");
 }
 
 #[test]
-fn a_change_that_most_ledger_nodes_did_not_take_fails_until_they_do() {
+fn a_change_that_one_ledger_node_has_ordered_reaches_the_others_once_they_run() {
     let site = Site::running(WITH_SPARES);
     let shell = &site.shell;
     LEDGERS.iter().for_each(|name| send_copy_far(&site, name));
-    // Until they have the new ca.pem, they take no roster.
+    let away = ["../far-ledger-1", "../far-ledger-2"];
+    away.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     shell.run("certificates add -c c --authority").succeeds();
-    shell.run(&format!("{REVOKE} -c c")).fails_with("run this again");
-    let move_relay = format!("move -c c relay-1 --to 127.0.0.1:{}", own_ports());
-    shell.run(&move_relay).fails_with("run this again");
-    LEDGERS.iter().for_each(|name| site.copy("c/exchange/ca.pem", &format!("far-{name}/ca.pem")));
-    shell.run(&format!("{REVOKE} -c c")).succeeds();
-    assert_eq!(shell.read("far-ledger-1/roster.toml"), shell.read(NEWEST));
+    let revoked = shell.run(&format!("{REVOKE} -c c"));
+    assert!(revoked.stderr.contains("not reached ledger-1, ledger-2"), "{}", revoked.stderr);
+    revoked.succeeds();
+    // It would shut most of them out.
+    shell.run("certificates use -c c").fails_with("no word from ledger-1, ledger-2");
+    away.iter().for_each(|name| site.start(name));
+    eventually("it is there", || shell.read("far-ledger-1/roster.toml") == shell.read(NEWEST));
 }
 
 #[test]
@@ -159,10 +172,7 @@ fn adding_an_authority_calls_no_healthy_server_unreached() {
     send_copy_far(&site, "relay-1");
     let added = site.shell.run("certificates add -c c --authority");
     assert_eq!((added.code, &*added.stderr), (Some(0), ""));
-    site.copy("c/exchange/ca.pem", "far-relay-1/ca.pem");
-    eventually("it has the roster", || {
-        site.shell.read("far-relay-1/roster.toml") == site.shell.read(NEWEST)
-    });
+    assert_eq!(site.shell.read("far-relay-1/roster.toml"), site.shell.read(NEWEST));
 }
 
 #[test]
@@ -191,9 +201,10 @@ fn an_old_copy_of_the_folder_does_not_count_a_revoked_auditor_again() {
     let (shell, add) = (&site.shell, format!("relay add -c copy --at 127.0.0.1:{}", own_ports()));
     copy_without_nodes(&site);
     shell.run(&format!("{REVOKE} -c c")).succeeds();
-    shell.run(&add).fails_with("old copy");
-    site.copy("c/trust.json", "copy/trust.json");
+    let revoked = shell.read("c/relay-1/trust.json");
     shell.run(&add).succeeds();
+    assert_eq!(shell.read("c/relay-1/trust.json"), revoked);
+    assert_eq!(shell.read("copy/trust.json"), revoked);
 }
 
 #[test]
@@ -205,26 +216,25 @@ fn an_old_copy_of_the_folder_does_not_change_which_cosignatures_a_receipt_needs(
     let enrol = |require| format!("auditor enrol --name maker --key {key} --require {require}");
     let revoke = "auditor revoke --name maker --last-batch 0".to_owned();
     copy_without_nodes(&site);
-    let is_refused_after = |changes: &[String], what: &str| {
-        site.copy("c/trust.json", "copy/trust.json");
+    let is_kept = |changes: &[String]| {
         changes.iter().for_each(|change| _ = shell.run(&format!("{change} -c c")).succeeds());
-        shell.run(&add).fails_with(what);
+        let newest = shell.read("c/trust.json");
+        shell.run(&format!("relay add -c copy --at 127.0.0.1:{}", own_ports())).succeeds();
+        assert_eq!(shell.read("c/relay-1/trust.json"), newest);
     };
-    is_refused_after(&[enrol(2), revoke], "the auditor maker");
+    is_kept(&[enrol(2), revoke]);
     for require in [1, 2] {
-        let change = format!("auditor revoke --name maker --last-batch 0 --require {require}");
-        is_refused_after(&[change], "the cosigners that a receipt needs");
+        is_kept(&[format!("auditor revoke --name maker --last-batch 0 --require {require}")]);
     }
 
     let mut edited: Value = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
     edited["auditors"][0]["groups"] = json!(["regulators"]);
     shell.write("copy/trust.json", edited.to_string());
-    shell.run(&add).fails_with("the auditor auditor-1");
-    let roster = shell.read("copy/exchange/roster.toml");
-    let rest = roster.split_inclusive('\n').filter(|line| !line.starts_with("# trust file"));
-    shell.write("copy/exchange/roster.toml", String::from_iter(rest));
-    shell.run(&add).succeeds();
-    shell.run("split-keys -c c").fails_with("the auditor auditor-1");
+    shell.run(&add).fails_with("control apply");
+    assert!(!shell.read("c/relay-1/trust.json").contains("regulators"));
+    shell.run("control apply -c copy copy/trust.json.edited").succeeds();
+    shell.run("split-keys -c c").succeeds();
+    assert!(shell.read("c/trust.json").contains("regulators"));
 }
 
 #[test]
@@ -249,7 +259,9 @@ fn a_node_behind_a_gateway_is_not_taken_for_down_when_its_key_is_retired() {
     site.start("relay-1");
     send_copy_far(&site, "relay-1");
     shell.run("certificates add -c c relay-1").succeeds();
-    assert!(!shell.run("certificates use -c c").succeeds().contains("not checked"));
+    undone_at_the_relay(&site, || {
+        assert!(!shell.run("certificates use -c c").succeeds().contains("not checked"));
+    });
     shell.run("certificates retire -c c").fails_with("a node has its old key");
 }
 

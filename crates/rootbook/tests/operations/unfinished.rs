@@ -67,8 +67,6 @@ fn an_old_exchange_folder_put_over_a_killed_restores_does_not_cost_it_its_keys()
         site.copy(&format!("old/exchange/{file}"), &format!("c/exchange/{file}"));
     }
 
-    restore(&site, "").fails_with("has a change that exchange/roster.toml lacks");
-    site.copy("c/ledger-1/roster.toml", "c/exchange/roster.toml");
     resume(&site, "");
 }
 

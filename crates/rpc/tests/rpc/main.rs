@@ -1,6 +1,7 @@
 //! The transport over real loopback sockets and real TLS.
 
 mod calls;
+mod control_record;
 mod crowds;
 mod limits;
 mod public_port;

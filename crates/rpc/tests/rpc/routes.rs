@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rootbook_rpc::{ADMIN, BACKUP, DESK, MONITOR, Method, Part, PortKind, Route};
+use rootbook_rpc::{ADMIN, APPROVER, BACKUP, DESK, MONITOR, Method, Part, PortKind, Route};
 
 use super::*;
 
@@ -33,6 +33,7 @@ const USUAL: &str = "
     ------E--- POST /v1/outcome
     ------E--- GET /v1/note
     ------E--- POST /v1/stopped
+    ---------- POST /v1/approvals
     ------E--- POST /v1/signing-key
     ------E--- POST /v1/max-rows
     ------E--- POST /v1/remove-ledger-node
@@ -45,6 +46,14 @@ const USUAL: &str = "
     LWRPOBEMKD GET /v1/status
     LWRPOBEMK- GET /v1/roster
     LWRPOBE--- POST /v1/roster
+    LWRPOBEMK- GET /v1/control?from=0
+    ------E--- POST /v1/control
+    ------E--- POST /v1/control-proposal
+    ------E--- POST /v1/keys/next
+    ------E--- POST /v1/keys/certificate
+    ------E--- POST /v1/keys/signing
+    ---------- POST /v1/join
+    ------E--- POST /v1/control-logging
     LWRPOBE-KD GET /v1/head
     LWRPOBE--- GET /v1/heads
     LWRPOBE--D GET /v1/newest
@@ -177,6 +186,9 @@ fn an_admin_in_the_roster_takes_from_the_exchange_all_that_changes_the_cluster()
         BTreeSet::from_iter(Route::all().filter(may_call))
     };
     let changes = BTreeSet::from([
+        Route::NextKey,
+        Route::Certificate,
+        Route::NextSigningKey,
         Route::SigningKey,
         Route::MaxRows,
         Route::RemoveLedgerNode,
@@ -186,6 +198,11 @@ fn an_admin_in_the_roster_takes_from_the_exchange_all_that_changes_the_cluster()
     ]);
     let to_find_the_leader = BTreeSet::from([Route::Ticket, Route::Health, Route::Status]);
     assert_eq!(allowed(&admin, &admin), &changes | &to_find_the_leader);
+
+    assert_eq!(
+        allowed(&member(APPROVER, Role::Exchange), &admin),
+        [Route::Approve, Route::Status].into()
+    );
 
     // An earlier release let an auditor have that name.
     let namesake = member(ADMIN, Role::OpenAuditor);
@@ -202,7 +219,9 @@ fn the_matrix_reaches_every_route_and_the_printed_table_lists_it() {
     let table = Route::table().to_string();
     assert_eq!(table.lines().count(), 2 + Route::all().count());
     assert!(table.contains(". On a worker: ledger, worker, relay, exchange, backup | A snapshot"));
-    assert!(table.contains("| `GET /v1/assets/{count}` | all but blind-auditor, monitor, admin |"));
+    assert!(table.contains(
+        "| `GET /v1/assets/{count}` | all but blind-auditor, monitor, admin, approver |"
+    ));
 }
 
 #[tokio::test]

@@ -209,6 +209,8 @@ pub struct Reason {
     pub batch: Option<u64>,
     pub after: Option<u64>,
     pub last_id: Option<u64>,
+    pub asset: Option<String>,
+    pub amount: Option<String>,
 }
 
 /// A batch that was never closed, and what came back.

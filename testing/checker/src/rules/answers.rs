@@ -11,7 +11,7 @@ use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
 use crate::record::{Answer, Fault, NEVER, Question, Reason, Span, Submit, Time, Way};
 use crate::replay::Calls;
-use crate::spec::Header;
+use crate::spec::{Header, decimal};
 
 /// An archive learns that there is room again only when it next tries to write.
 const ROOM_NOTICED_US: Time = 10_000_000;
@@ -176,7 +176,7 @@ impl Id<'_> {
                 let is_true = self.header.is_some_and(|it| reason.batch == Some(it.batch));
                 ensure!(is_true || is_unseen, "the id was not saved as that batch");
             }
-            "overdraft" | "after_rejected" | "fenced" | "disk_full" => {}
+            "overdraft" | "after_rejected" | "fenced" | "disk_full" | "too_much_in" => {}
             _ => bail!("the exchange sends no malformed rows"),
         }
         Ok(())
@@ -188,6 +188,14 @@ impl Id<'_> {
         match reason.code.as_str() {
             "overdraft" => {
                 ensure!(self.overdraws(submit, reason.row), "that row does not overdraw")
+            }
+            "too_much_in" => {
+                let books = &self.facts.record.setup.books;
+                let Batch { rows, .. } = &*submit.rows.batch(books);
+                let of_asset =
+                    rows.iter().filter(|row| Some(books.asset(row.0)) == reason.asset.as_deref());
+                let added = u128::try_from(of_asset.map(|row| row.1).sum::<i128>()).ok();
+                ensure!(added.map(decimal) == reason.amount, "the batch adds another amount");
             }
             "not_after" | "after_rejected" => {
                 ensure!(submit.after.is_some() && reason.after == submit.after, "another `after`");

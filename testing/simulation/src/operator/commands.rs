@@ -50,7 +50,7 @@ impl Operator<'_> {
         match kind {
             "ledger" => self.add_feed_server_as(Role::Ledger, &name).await?,
             "relay" => self.add_feed_server_as(Role::Relay, &name).await?,
-            "prover" => self.add_prover()?,
+            "prover" => self.add_prover().await?,
             "auditor" => self.enrol_auditor().await?,
             _ => bail!("no `{kind}` can be added"),
         }
@@ -63,7 +63,7 @@ impl Operator<'_> {
         let name = node.name.clone();
         match node.role {
             Role::Ledger | Role::Relay => _ = self.remove_feed_server(node.role, &name).await?,
-            Role::Prover => self.cluster.remove_prover(&name)?,
+            Role::Prover => self.cluster.remove_prover(&name).await?,
             Role::OpenAuditor | Role::BlindAuditor => {
                 self.cluster.revoke(&Revoking { name, ..Revoking::default() }).await?;
             }

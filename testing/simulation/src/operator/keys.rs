@@ -72,8 +72,8 @@ impl Operator<'_> {
         if steps.contains(&0) {
             let one = self.nodes(Role::Ledger).remove(0).name.clone();
             match self.random.random_range(0..3) {
-                0 => self.cluster.add_certificates(&[one], false)?,
-                way => self.cluster.add_certificates(&[], way == 1)?,
+                0 => self.cluster.add_certificates(&[one], false).await?,
+                way => self.cluster.add_certificates(&[], way == 1).await?,
             };
         }
         if steps.contains(&1) {

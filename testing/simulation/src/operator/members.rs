@@ -41,11 +41,27 @@ impl Operator<'_> {
                 self.world.observer.lock().note_gone(&node.name);
                 if self.random.random_bool(0.3) {
                     let port = self.random.random_range(8000..9000);
-                    self.cluster.move_node(&node.name, &format!("{}:{port}", node.name))?;
+                    let to = format!("{}:{port}", node.name);
+                    self.notebook().moving = Some((node.name.clone(), to.clone()));
+                    self.cluster.move_node(&node.name, &to).await?;
+                    self.notebook().moving = None;
                 }
             }
             node.start();
         }
+        Ok(())
+    }
+
+    /// Its folder has the new key already, so it cannot start until the roster lists that.
+    pub(super) async fn finish_moving(&mut self) -> Result<()> {
+        let Some((name, to)) = self.notebook().moving.clone() else { return Ok(()) };
+        if let Some(node) = self.world.nodes().into_iter().find(|node| node.name == name) {
+            node.stop().await;
+            let moved = self.cluster.move_node(&name, &to).await;
+            self.in_the_end(moved.context("a node cannot be moved"))?;
+            node.start();
+        }
+        self.notebook().moving = None;
         Ok(())
     }
 
@@ -65,8 +81,8 @@ impl Operator<'_> {
     pub(super) async fn add_feed_server_as(&self, role: Role, name: &str) -> Result<()> {
         let at = format!("{name}:7000");
         let add = async |cluster: &Control| match role {
-            Role::Ledger => cluster.add_ledger(&at, &[]),
-            _ => cluster.add_relay(&at),
+            Role::Ledger => cluster.add_ledger(&at, &[]).await,
+            _ => cluster.add_relay(&at).await,
         };
         self.cluster.change(add).await.map(drop)
     }
@@ -128,18 +144,18 @@ impl Operator<'_> {
         self.run_what_the_roster_lists().await
     }
 
-    pub(super) fn add_prover(&mut self) -> Result<()> {
+    pub(super) async fn add_prover(&mut self) -> Result<()> {
         let (roster, twin) = (self.cluster.roster()?, self.nodes(Role::Prover).remove(0));
         let slices = roster.named(&twin.name).context("it has just been removed")?.slices();
         if let Some(name) = self.free_name("prover") {
-            self.cluster.add_prover(&format!("{name}:7000"), slices, true)?;
+            self.cluster.add_prover(&format!("{name}:7000"), slices, true).await?;
         }
         Ok(())
     }
 
-    pub(super) fn remove_prover(&mut self) -> Result<()> {
+    pub(super) async fn remove_prover(&mut self) -> Result<()> {
         let name = &self.nodes(Role::Prover)[0].name;
-        self.cluster.remove_prover(name)
+        self.cluster.remove_prover(name).await
     }
 
     pub(super) async fn enrol_auditor(&mut self) -> Result<()> {

@@ -72,6 +72,7 @@ impl Operator<'_> {
             self.replace_anchor_if_due().await?;
             self.restore_if_lost().await?;
             self.run_what_the_roster_lists().await?;
+            self.finish_moving().await?;
             self.finish_splitting().await?;
             self.finish_revoking().await?;
             self.finish_removing().await?;
@@ -121,8 +122,8 @@ impl Operator<'_> {
             Tend(chore) => self.tend(chore).await,
             ChangeSigningKey => self.change_signing_key().await,
             ChangeCertificates => self.change_certificates().await,
-            AddProver => self.add_prover(),
-            RemoveProver => self.remove_prover(),
+            AddProver => self.add_prover().await,
+            RemoveProver => self.remove_prover().await,
             EnrolAuditor => self.enrol_auditor().await,
             AddFeedServer(role) => self.add_feed_server(role).await,
             RemoveFeedServer(role) => self.choose_feed_server_to_remove(role).await,

@@ -18,6 +18,7 @@ mod caches;
 mod cold_starts;
 mod early_slots;
 mod forks;
+mod limits;
 mod lost_majority;
 mod outages;
 mod retention;
@@ -34,6 +35,7 @@ pub fn all() -> impl Iterator<Item = &'static Scenario> {
         cold_starts::ALL,
         early_slots::ALL,
         forks::ALL,
+        limits::ALL,
         lost_majority::ALL,
         outages::ALL,
         retention::ALL,

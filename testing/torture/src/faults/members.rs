@@ -42,8 +42,8 @@ impl Fault<'_> {
                 cluster.remove_ledger(&chosen, REMOVAL_PATIENCE).await.map(drop)
             }
             (_, true) => cluster.remove_relay(&chosen, REMOVAL_PATIENCE).await.map(drop),
-            (Role::Ledger, false) => cluster.add_ledger(&free_address(), &[]).map(drop),
-            (_, false) => cluster.add_relay(&free_address()).map(drop),
+            (Role::Ledger, false) => cluster.add_ledger(&free_address(), &[]).await.map(drop),
+            (_, false) => cluster.add_relay(&free_address()).await.map(drop),
         };
         let changing = async {
             stage.control().change(change).await?;

@@ -108,7 +108,10 @@ impl Broker {
 
     /// Returns once the broker has it.
     pub fn send(&self, partition: i32, value: &str) {
-        let record = Record::new(TOPIC, value.to_owned()).partition(partition);
+        self.send_record(Record::new(TOPIC, value.to_owned()).partition(partition));
+    }
+
+    pub fn send_record(&self, record: Record) {
         let _where_it_went = self.runtime.block_on(self.producer.send(record)).unwrap();
     }
 }

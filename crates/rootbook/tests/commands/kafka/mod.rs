@@ -5,7 +5,7 @@ mod security;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use krafka::admin::NewTopic;
 use krafka::{Kafka, Record};
@@ -16,6 +16,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use self::broker::{Broker, TOPIC};
+use crate::limits::set_limits;
 use crate::shell::{BOOKS, Running, Shell, eventually, send};
 
 const ALONE: &str = "--ledgers 1 --provers 0 --relays 0 --auditors 0";
@@ -261,6 +262,62 @@ fn one_batch_sets_aside_hundreds_of_early_debits_and_the_true_overdraft() {
     broker.send(1, &event("deposit", &[("lee", 5)]));
     let words = ["partition 0, offset 2: it would overdraw"];
     expect_stop(&shell, &connector(&broker, "--hold-for 1s"), &words, &[("kim", 200), ("lee", 5)]);
+}
+
+#[test]
+fn an_event_that_breaks_a_limit_waits_alone_through_a_restart_until_it_is_approved() {
+    let broker = Broker::real(1);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    set_limits(&shell, "X,100,,,yes");
+    let deposit = |id: &str, amount: i64| {
+        let flows = format!(r#"{{"flows": {{"X": "{amount}"}},"#);
+        event(id, &[(id, amount)]).replacen('{', &flows, 1)
+    };
+    let one_side = event("one side", &[("kim", -1)]);
+    let events = [deposit("kim", 5), deposit("lee", 620), deposit("max", 1), one_side];
+    broker.send_together(0, &events);
+    let rejection = |running: &Running| {
+        let lines = (0..100).map(|_| serde_json::from_str::<Value>(&running.next_line()).unwrap());
+        lines.into_iter().find(|line| line["outcome"] == "rejected").unwrap()
+    };
+    let first = rejection(&shell.start(&connector(&broker, "")));
+    let running = shell.start(&connector(&broker, ""));
+    assert_eq!(rejection(&running), first);
+    let reason = first["reason"].as_str().unwrap();
+    assert!(
+        reason.starts_with(r#"partition 0, offset 1: limit: the batch adds "620" X"#),
+        "{reason}"
+    );
+    assert_eq!(shell.run("status -c c --json").json(0)["root"], root_with(&shell, &[("kim", 5)]));
+
+    let advised = |reason: &str, start| {
+        reason.split('`').rfind(|it: &&str| it.starts_with(start)).unwrap().to_owned()
+    };
+    let approving = advised(reason, "rootbook approve ").replace("rootbook ", "");
+    shell.run(&format!("{approving} -c c")).succeeds();
+    let second = rejection(&running);
+    drop(running);
+    let _running =
+        shell.start(&connector(&broker, &advised(second["reason"].as_str().unwrap(), "--skip")));
+    expect_balances(&shell, &[("kim", 5), ("lee", 620), ("max", 1)]);
+}
+
+/// Each event needs a batch. With one for each period, they would take longer than a test waits.
+#[test]
+fn a_backlog_whose_sum_breaks_a_limit_is_caught_up_with() {
+    const EVENTS: i64 = 150;
+    let broker = Broker::real(1);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    set_limits(&shell, "X,1,,,no");
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    for age in (1..=EVENTS).rev() {
+        let record = Record::new(TOPIC, event(&age.to_string(), &[("kim", 1)]));
+        broker.send_record(record.partition(0).timestamp(now_ms - 600 * age));
+    }
+    let _running = shell.start(&connector(&broker, ""));
+    expect_balances(&shell, &[("kim", EVENTS)]);
 }
 
 #[test]

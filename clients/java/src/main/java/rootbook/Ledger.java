@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
-import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,7 +95,11 @@ final class Ledger {
       case "rejected":
         Json reason = answer.get("reason");
         OptionalInt row = reason.find("row").stream().mapToInt(it -> (int) it.u64()).findAny();
-        return Optional.of(new Outcome.Rejected(reason.get("code").text(), row));
+        var limit = new HashMap<String, String>();
+        for (String field : List.of("asset", "amount", "most", "change", "flow")) {
+          reason.find(field).ifPresent(value -> limit.put(field, value.text()));
+        }
+        return Optional.of(new Outcome.Rejected(reason.get("code").text(), row, Map.copyOf(limit)));
       default:
         return Optional.empty();
     }

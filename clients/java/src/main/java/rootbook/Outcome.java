@@ -1,5 +1,6 @@
 package rootbook;
 
+import java.util.Map;
 import java.util.OptionalInt;
 
 /** What became of a batch. */
@@ -12,8 +13,14 @@ public sealed interface Outcome {
    *
    * @param code such as {@code overdraft}, of those in clients/README.md
    * @param row the row at fault, if one is, by the order in which rows were added, from 0
+   * @param limit if it breaks a limit, the code's {@code asset} and its amounts
    */
-  record Rejected(String code, OptionalInt row) implements Outcome {}
+  record Rejected(String code, OptionalInt row, Map<String, String> limit) implements Outcome {
+    /** For any other reason. */
+    public Rejected(String code, OptionalInt row) {
+      this(code, row, Map.of());
+    }
+  }
 
   /** It may be saved yet. Submit the same rows again, or ask for its outcome. */
   record Unknown(String cause) implements Outcome {}

@@ -15,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -55,6 +56,19 @@ class SubmittingTest {
 
   private Outcome saved(long batch, long paid) throws Exception {
     return new Outcome.Saved(batch, cluster.rootOf("kim,BTC,%d\nlee,BTC,%d\n".formatted(10 - paid, paid)));
+  }
+
+  @Test
+  void aWithdrawalMustBeStatedOnceItsAssetIsBalanced() throws Exception {
+    start("--ledgers 1");
+    Files.writeString(scratch.resolve("limits.csv"), "asset,balanced\nBTC,yes\n");
+    cluster.run("limits -c c --set limits.csv");
+    var limit = Map.of("asset", "BTC", "change", "-1", "flow", "0");
+    var unstated = exchange.openChanges(1, 0).add("kim", "BTC", ONE.negate());
+    assertEquals(new Outcome.Rejected("unbalanced", OptionalInt.empty(), limit), unstated.submit());
+    var stated = exchange.openChanges(1, 0).add("kim", "BTC", ONE.negate());
+    stated.addFlow("btc", new BigDecimal("-1E+1")).addFlow("BTC", new BigDecimal("9.00"));
+    assertEquals(new Outcome.Saved(1, cluster.rootOf("kim,BTC,9\n")), stated.submit());
   }
 
   @Test

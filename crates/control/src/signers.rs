@@ -1,0 +1,165 @@
+//! The people who may change a cluster, each with a key of their own, and the second signature.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use rootbook_archive::Command;
+use rootbook_protocol::{Digest, PublicKey, SigningKey, Trust};
+use rootbook_rpc::{ADMIN, ControlRefusal, HistoryOrder, NodeKey, Roster, SignedRecord, Signer};
+
+use crate::files::{self, Readers};
+use crate::{Change, Control, Refused};
+
+/// Names the file with the key of whoever runs a command.
+const OWN_KEY: &str = "ROOTBOOK_SIGNER";
+const MOST_NAME_BYTES: usize = 64;
+
+#[derive(Clone, Debug, Default)]
+pub struct SignersEdit {
+    pub add: Vec<Signer>,
+    pub remove: Vec<String>,
+    pub needs_two: Option<bool>,
+}
+
+/// Writes a person's new key, and gives its public half.
+pub fn make_signer(file: &Path, key: &NodeKey) -> Result<PublicKey> {
+    ensure!(!files::is_there(file)?, "{} exists already", file.display());
+    files::replace(file, key.to_pem(), Readers::Owner).map(|()| PublicKey(key.public()))
+}
+
+fn own_key() -> Result<Option<SigningKey>> {
+    let Some(file) = std::env::var_os(OWN_KEY).filter(|it| !it.is_empty()) else { return Ok(None) };
+    let key = files::parse(file.as_ref(), NodeKey::from_pem).context(OWN_KEY)?;
+    Ok(Some(SigningKey::from_seed(key.seed())))
+}
+
+impl Control {
+    /// By this folder's newest record, with whether a weakening needs two of them.
+    pub fn signers(&self) -> Result<(Vec<Signer>, bool)> {
+        let newest = self.records().newest()?;
+        Ok(newest
+            .map(|it| (it.record().signers.clone(), it.record().needs_two))
+            .unwrap_or_default())
+    }
+
+    pub async fn edit_signers(&self, edit: &SignersEdit) -> Result<()> {
+        let _alone = self.begin_change()?;
+        self.store_section()?;
+        let (roster, trust) = (self.roster()?, self.trust()?);
+        // The first record is believed on the authority's word, so that is its signer.
+        if self.records().newest()?.is_none() {
+            self.publish(&roster, &trust).await?;
+        }
+        let mut draft = self.draft(&roster, &trust)?;
+        let signers = &mut draft.record.signers;
+        signers.retain(|signer| !edit.remove.contains(&signer.name));
+        for new @ Signer { name, key } in &edit.add {
+            let is_plain = name.len() <= MOST_NAME_BYTES
+                && name.chars().all(|it| it.is_alphanumeric() || "-_.@".contains(it));
+            ensure!(
+                is_plain && !name.is_empty(),
+                "a signer's name is 1 to {MOST_NAME_BYTES} bytes of letters, digits and -_.@"
+            );
+            ensure!(name != ADMIN, "{ADMIN} is the name under which the authority signs");
+            ensure!(key.is_sound(), "{key} is not an Ed25519 public key");
+            match signers.iter().find(|known| known.key == *key) {
+                Some(known) => ensure!(known == new, "that key is {}'s", known.name),
+                None => signers.push(new.clone()),
+            }
+        }
+        draft.record.needs_two = edit.needs_two.unwrap_or(draft.record.needs_two);
+        if draft.record.needs_two {
+            // Everybody who can make a change has that key too, and would count as two people.
+            signers.retain(|signer| signer.name != ADMIN);
+        }
+        self.enact(draft).await
+    }
+
+    /// For a change that does something before it signs, and must be refused first.
+    pub fn require_signer(&self) -> Result<()> {
+        self.require_authority()?;
+        let (signers, own) = (self.signers()?.0, own_key()?.map(|key| key.public()));
+        let signs = |signer: &Signer| signer.name == ADMIN || Some(signer.key) == own;
+        ensure!(signers.is_empty() || signers.iter().any(signs), self.no_signer()?);
+        Ok(())
+    }
+
+    /// For a change of several records, whose first must not come into force while its last is only proposed.
+    pub(crate) fn needs_second_signer(&self, roster: &Roster, trust: &Trust) -> Result<bool> {
+        let Some(newest) = self.records().newest()?.filter(|it| it.record().needs_two) else {
+            return Ok(false);
+        };
+        let draft = self.draft(roster, trust)?;
+        Ok(SignedRecord::new(draft.record, draft.rules, Digest::ZERO)?
+            .weakening_of(&newest)
+            .is_some())
+    }
+
+    fn no_signer(&self) -> Result<Refused> {
+        let mut signers = Vec::from_iter(self.signers()?.0.into_iter().map(|it| it.name));
+        signers.dedup();
+        Ok(Refused::NoSigner { signers })
+    }
+
+    /// Fails unless it may then come next. One that lacks only a second signature is left in a file.
+    pub(crate) fn signed_by_own_key(&self, mut signed: SignedRecord) -> Result<SignedRecord> {
+        if let Some(key) = own_key()? {
+            signed = signed.signed_by(&key);
+        }
+        match signed.check_follows(self.records().newest()?.as_ref()) {
+            Ok(()) => Ok(signed),
+            Err(ControlRefusal::Unsigned) => bail!(self.no_signer()?),
+            Err(ControlRefusal::NeedsSecondSigner { weakening }) => {
+                let proposal = self.top().file(&format!("proposal-{}.json", signed.number()));
+                files::replace(&proposal, signed.encode(), Readers::Owner)?;
+                bail!(Refused::NeedsSecondSigner { weakening, proposal })
+            }
+            Err(refusal) => Err(refusal).context("the change is refused"),
+        }
+    }
+
+    /// What a proposal would do, and who has signed it so far. The folder has caught up.
+    pub fn describe(&self, proposal: &SignedRecord) -> Result<Change> {
+        let before = proposal.number().checked_sub(1).and_then(|it| self.records().get(it));
+        let before = before.filter(|it| it.digest() == proposal.record().previous);
+        let before = before.context("that proposal is for another cluster")?;
+        let rival =
+            self.records().get(proposal.number()).filter(|it| it.digest() != proposal.digest());
+        ensure!(
+            rival.is_none(),
+            "another change has come since that proposal, so its author must run the command again"
+        );
+        Ok(Change::of(proposal, Some(&before)))
+    }
+
+    /// Adds the second signature, and makes the change. It is safe to repeat.
+    pub async fn countersign(&self, proposal: SignedRecord) -> Result<Change> {
+        let number = proposal.number();
+        let order = proposal.record().order;
+        let change = async |it: &Self| {
+            let _alone = it.begin_change()?;
+            it.describe(&proposal)?;
+            match it.records().get(number) {
+                Some(_) => Ok(()),
+                None => it.put_in_force(&it.signed_by_own_key(proposal)?).await,
+            }
+        };
+        self.change(change).await?;
+        let command = match order {
+            Some(HistoryOrder::Unpin(batch)) => Some(Command::Release(batch)),
+            Some(HistoryOrder::KeepLess { ms }) => Some(Command::Keep { ms }),
+            _ => None,
+        };
+        let made = self.records().get(number).context("its record has gone from this folder")?;
+        if let Some(command) =
+            command.filter(|_| self.records().due().is_ok_and(|due| due == number + 1))
+        {
+            self.change_policy(&command).await?;
+        }
+        let before = self.records().get(number - 1);
+        if before.as_ref().and_then(SignedRecord::rules) != made.rules() {
+            self.until_logged().await?;
+        }
+        self.describe(&made)
+    }
+}

@@ -1,0 +1,72 @@
+//! Which events of a batch that breaks a limit must wait for an approval.
+//!
+//! An approval names exact rows under one id. So the batch is narrowed to what any connector would
+//! cut next, and what a person can judge: one event, or those of one period that are too much together.
+
+use rootbook_exchange::{Amount, Asset, Flow, Reason, Sign};
+use rootbook_protocol::Total;
+
+use super::event::Event;
+use super::item::{Item, Source};
+
+/// The first item that breaks the limit by itself. An unlisted asset's is the first to name it.
+pub(super) fn culprit(items: &[Item], reason: Reason) -> Option<usize> {
+    let asset = reason.limited_asset()?;
+    let mut events = items.iter().enumerate().filter_map(|(at, item)| Some((at, item.sent()?)));
+    let found = match reason {
+        Reason::TooMuchIn { most, .. } => {
+            events.find(|(_, it)| sums(it, asset).exceed(Sign::Plus, most))
+        }
+        Reason::TooMuchOut { most, .. } => {
+            events.find(|(_, it)| sums(it, asset).exceed(Sign::Minus, most))
+        }
+        Reason::Unbalanced { .. } => events.find(|(_, event)| {
+            let flow = event.flows.as_ref().map_or(Flow::ZERO, |flows| flows.of(asset));
+            let Sums { credits, debits } = sums(event, asset);
+            match flow.sign() {
+                Sign::Plus => credits != debits.plus(flow.amount().into()),
+                Sign::Minus => debits != credits.plus(flow.amount().into()),
+            }
+        }),
+        Reason::TooMuchOwed { amount, most, .. } => {
+            let all = events.clone().map(|(_, event)| sums(event, asset));
+            let mut owed = all.fold(amount, |owed, it| owed.plus(it.debits).minus(it.credits));
+            events.find(|(_, event)| {
+                let Sums { credits, debits } = sums(event, asset);
+                owed = owed.plus(credits).minus(debits);
+                credits > debits && owed > most.into()
+            })
+        }
+        _ => events.find(|(_, event)| event.rows().any(|row| row.asset == asset)),
+    };
+    found.map(|(at, _)| at)
+}
+
+/// How many items would have made one batch, had they been taken as they came. A backlog has more.
+pub(super) fn first_period(items: &[Item], period_ms: i64) -> usize {
+    let end_ms = items.first().map_or(0, |first| first.record.time_ms.saturating_add(period_ms));
+    let is_later = |item: &Item| item.source == Source::Queue && item.record.time_ms >= end_ms;
+    items.iter().skip(1).position(is_later).map_or(items.len(), |at| at + 1)
+}
+
+struct Sums {
+    credits: Total,
+    debits: Total,
+}
+
+impl Sums {
+    fn exceed(&self, sign: Sign, most: Amount) -> bool {
+        match sign {
+            Sign::Plus => self.credits > self.debits.plus(most.into()),
+            Sign::Minus => self.debits > self.credits.plus(most.into()),
+        }
+    }
+}
+
+fn sums(event: &Event, asset: Asset) -> Sums {
+    let sum = |sign| {
+        let rows = event.rows().filter(|row| row.asset == asset && row.sign == sign);
+        rows.fold(Total::default(), |sum, row| sum.plus(Amount(row.amount).into()))
+    };
+    Sums { credits: sum(Sign::Plus), debits: sum(Sign::Minus) }
+}

@@ -1,0 +1,126 @@
+//! `limits` and `approve`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use rootbook_books::{Input, LIMITS_COLUMNS, OTHER_ASSETS, read_batch, read_limits};
+use rootbook_client::submit::api::{Approval, KeptApproval};
+use rootbook_client::submit::{AssetLimits, BatchLimits, MAX_ROWS, approval_digest};
+use rootbook_control::Approver;
+use rootbook_protocol::{Amount, BatchId};
+use serde_json::{Value, json};
+
+use super::{ClusterFlag, NotationFlag};
+use crate::input::{in_file, name_of};
+use crate::output::{Output, counted, time};
+
+#[derive(Args)]
+#[command(
+    after_long_help = "The file is CSV. Each limit is about an asset's total over all accounts:
+  asset,most_in,most_out,most_owed,balanced
+  BTC,500,500,45000,yes
+  *,1000000,,,no
+
+most_in and most_out are for one batch, and an empty cell is no limit. With balanced, the total
+must move by exactly the flow that the batch states. * is every other asset: without it, a batch
+that names one is rejected. A header with no rows removes all limits."
+)]
+pub struct Limits {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// Put these in place of all the present limits; - for standard input
+    #[arg(long, value_name = "FILE")]
+    set: Option<PathBuf>,
+    /// List every approval instead, from the store
+    #[arg(long, conflicts_with = "set")]
+    approvals: bool,
+}
+
+impl Limits {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let cluster = self.cluster.control()?;
+        if self.approvals {
+            let approvals = cluster.approvals().await?;
+            let lines = Vec::from_iter(approvals.iter().map(describe));
+            let text = if lines.is_empty() {
+                "No batch has been approved.".into()
+            } else {
+                lines.join("\n")
+            };
+            return output.print(json!({ "approvals": approvals }), text);
+        }
+        let limits = match &self.set {
+            None => cluster.rules().await?.limits,
+            Some(path) => {
+                let limits =
+                    Input::open(path).and_then(read_limits).with_context(|| name_of(path))?;
+                cluster.set_limits(limits.clone()).await?;
+                limits
+            }
+        };
+        let rows = Vec::from_iter(rows(&limits).map(in_json));
+        output.print(json!({ "limits": rows }), in_csv(&limits))
+    }
+}
+
+fn rows(limits: &BatchLimits) -> impl Iterator<Item = (&str, &AssetLimits)> {
+    let listed = limits.listed.iter().map(|(asset, limits)| (asset.as_str(), limits));
+    listed.chain(limits.others.iter().map(|limits| (OTHER_ASSETS, limits)))
+}
+
+fn in_json((asset, limits): (&str, &AssetLimits)) -> Value {
+    let AssetLimits { most_in, most_out, most_owed, balanced } = limits;
+    json!({
+        "asset": asset, "most_in": most_in, "most_out": most_out, "most_owed": most_owed,
+        "balanced": balanced,
+    })
+}
+
+/// As `--set` takes them.
+fn in_csv(limits: &BatchLimits) -> String {
+    if limits.is_empty() {
+        return "There are no limits. `rootbook limits --help` shows how to set some.".into();
+    }
+    let line = |(asset, limits): (&str, &AssetLimits)| {
+        let cell = |most: Option<Amount>| most.map(|it| it.to_string()).unwrap_or_default();
+        let cells = [limits.most_in, limits.most_out, limits.most_owed].map(cell).join(",");
+        format!("\n{asset},{cells},{}", if limits.balanced { "yes" } else { "no" })
+    };
+    LIMITS_COLUMNS.join(",") + &String::from_iter(rows(limits).map(line))
+}
+
+fn describe(KeptApproval { id, time_ms, by, key, .. }: &KeptApproval) -> String {
+    format!("id {id}, at {}, by {by} with the key {key}", time(*time_ms))
+}
+
+#[derive(Args)]
+pub struct Approve {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    /// The batch's rows, in any order, as CSV or JSON Lines; - for standard input
+    file: PathBuf,
+    /// The id that it will be submitted under
+    #[arg(long, value_name = "N")]
+    id: BatchId,
+    #[command(flatten)]
+    notation: NotationFlag,
+}
+
+impl Approve {
+    pub async fn run(self, output: Output) -> Result<ExitCode> {
+        let approver = Approver::open(&self.cluster.path)?;
+        let batch = read_batch(self.notation.open(&self.file)?, MAX_ROWS);
+        let rows = batch.map_err(|error| in_file(error.into(), &self.file))?.rows;
+        let digest = approval_digest(rows.kind(), rows.read()?);
+        approver.approve(Approval { id: self.id, rows: digest }).await?;
+        let text = format!(
+            "approved: id {} may pass the limits with just that file's {}. Submit it again, unless a \
+             spool or a connector is waiting to.",
+            self.id,
+            counted(rows.count().into(), "row", "rows")
+        );
+        output.print(json!({ "id": self.id, "rows": rows.count() }), text)
+    }
+}

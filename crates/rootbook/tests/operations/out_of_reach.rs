@@ -1,0 +1,179 @@
+//! Every routine job is one command, with each node's folder out of the operator's reach.
+
+use std::fs;
+
+use rootbook_objects::S3Server;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::shell::{Shell, eventually, own_ports};
+use crate::site::{LEDGERS, SMALL, Site};
+
+const FLAGS: &str = "--provers 1 --relays 1 --auditors 2 --slice-bits 2 --compute-threads 2";
+
+fn running_out_of_reach(shell: Shell) -> Site {
+    let site = Site::stopped(shell);
+    fs::create_dir(site.shell.path("machines")).unwrap();
+    for name in site.nodes() {
+        site.rename(&format!("c/{name}"), &format!("machines/{name}"));
+        site.start(&name);
+    }
+    site.wait_until_level();
+    site
+}
+
+fn invite(shell: &Shell, kind: &str) -> (String, String) {
+    let added =
+        shell.run(&format!("{kind} add -c c --at 127.0.0.1:{} --invite --json", own_ports()));
+    let added = added.json(0);
+    (text(&added["name"]), text(&added["token"]))
+}
+
+fn text(field: &Value) -> String {
+    field.as_str().unwrap().to_owned()
+}
+
+fn join_and_start(site: &Site, (name, token): (String, String)) {
+    let joined = site.shell.run(&format!("join machines/{name} --token {token} --json"));
+    assert_eq!(joined.json(0)["name"], name);
+    site.start(&name);
+    site.shell.wait_for_node(&name, "ready", None);
+}
+
+fn wait_until_followed(site: &Site, name: &str) {
+    let same = |file| {
+        site.shell.read(&format!("machines/{name}/{file}"))
+            == site.shell.read(&format!("c/monitor/{file}"))
+    };
+    eventually(name, || ["roster.toml", "trust.json", "ca.pem"].into_iter().all(same));
+}
+
+#[test]
+fn members_auditors_the_signing_key_and_all_certificates_change_under_load_and_faults() {
+    let site = running_out_of_reach(Shell::with_cluster(FLAGS));
+    let shell = &site.shell;
+    let run = |line: &str| shell.run(&format!("{line} -c c")).succeeds();
+    let keygen = shell.run("auditor keygen machines/firm --name firm --json").json(0);
+    let first_key = shell.read("machines/ledger-2/key.pem");
+    let first_authority = shell.read("c/exchange/ca.pem");
+
+    site.under_load(|| {
+        // It misses every change of members and auditors.
+        site.stop("ledger-2", Signal::KILL);
+        join_and_start(&site, invite(shell, "relay"));
+        let enrol = format!(
+            "auditor enrol -c c --name firm --key {} --invite --json",
+            text(&keygen["key"])
+        );
+        join_and_start(&site, ("firm".into(), text(&shell.run(&enrol).json(0)["token"])));
+        run("auditor revoke --name auditor-2");
+        site.stop("auditor-2", Signal::KILL);
+        site.start("ledger-2");
+        wait_until_followed(&site, "ledger-2");
+
+        join_and_start(&site, invite(shell, "ledger"));
+        run("ledger remove ledger-1");
+        site.stop("ledger-1", Signal::KILL);
+        run("signing-key change");
+
+        run("certificates add --authority");
+        site.stop("relay-1", Signal::KILL);
+        shell.run("certificates renew -c c").fails_with("relay-1 did not take the change");
+        site.start("relay-1");
+        wait_until_followed(&site, "relay-1");
+        shell.wait_for_node("relay-1", "ready", None);
+        run("certificates renew");
+    });
+
+    for name in site.nodes() {
+        wait_until_followed(&site, &name);
+        assert!(!shell.path(&format!("c/{name}/key.pem")).exists());
+    }
+    assert_ne!(shell.read("machines/ledger-2/key.pem"), first_key);
+    assert!(!shell.read("c/exchange/ca.pem").contains(&first_authority));
+    for name in site.nodes() {
+        site.stop(&name, Signal::KILL);
+        site.start(&name);
+    }
+    site.assert_sound();
+}
+
+#[test]
+fn a_token_works_once_and_a_ledger_nodes_needs_the_signing_key() {
+    let site = running_out_of_reach(Shell::with_cluster(SMALL));
+    let shell = &site.shell;
+    let (name, token) = invite(shell, "ledger");
+    shell.run(&format!("join other --token {}", &token[..token.len() - 9])).fails_with("cut short");
+    shell.run(&format!("join c --token {token}")).fails_with("not empty");
+    join_and_start(&site, (name, token.clone()));
+    assert_eq!(shell.read("machines/ledger-4/secret"), shell.read("secret"));
+    shell.run(&format!("join other --token {token}")).fails_with("has been used");
+    assert!(!shell.path("other").exists());
+
+    let (_, token) = invite(shell, "ledger");
+    let mut unsigned: rootbook_admin::invitation::Token = token.parse().unwrap();
+    unsigned.server.as_mut().unwrap().pass.endorsements.clear();
+    shell.run(&format!("join other --token {unsigned}")).fails_with("no signing key in force");
+    site.rename("c/offline", "safe");
+    let add = format!("ledger add -c c --at 127.0.0.1:{} --invite", own_ports());
+    shell.run(&add).fails_with("signing key in force is not here");
+}
+
+#[test]
+fn an_auditor_is_revoked_through_the_anchor_while_every_ledger_node_is_down() {
+    let (server, mut shell) = (S3Server::start(), Shell::new());
+    shell.set_variables(server.variables());
+    let store = server.location("one");
+    let ports = own_ports();
+    shell
+        .run(&format!("init c --genesis books.csv --store {store} {FLAGS} --base-port {ports}"))
+        .succeeds();
+    let site = running_out_of_reach(shell);
+    site.pay(1);
+    site.wait_until_level();
+    site.copy_cluster("copy");
+    for name in LEDGERS.into_iter().chain(["relay-1", "prover-1"]) {
+        site.stop(name, Signal::KILL);
+    }
+    site.shell
+        .run("auditor revoke -c c --name auditor-2 --last-batch 1 --stolen --require 1")
+        .succeeds();
+    // No server can tell the copy of that.
+    site.shell.run("desk remove -c copy").succeeds();
+    assert_eq!(site.shell.read("copy/trust.json"), site.shell.read("c/trust.json"));
+
+    LEDGERS.into_iter().chain(["relay-1", "prover-1"]).for_each(|name| site.start(name));
+    let newest = site.shell.read("copy/exchange/roster.toml");
+    assert!(!newest.contains("name = \"auditor-2\""));
+    eventually("the relay has it", || site.shell.read("machines/relay-1/roster.toml") == newest);
+    site.stop("auditor-2", Signal::KILL);
+    site.assert_sound();
+}
+
+/// Each had no connection open while both keys were listed, and so knew no server's key afterwards.
+#[test]
+fn members_that_slept_through_a_renewal_catch_up() {
+    let site = running_out_of_reach(Shell::with_cluster(SMALL));
+    let shell = &site.shell;
+    ["exchanges", "old"].iter().for_each(|copy| site.copy_cluster(copy));
+    site.stop("auditor-1", Signal::KILL);
+    shell.run("certificates renew -c c").succeeds();
+    site.start("auditor-1");
+    let rows = "account,asset,change\nkim,BTC,1\n";
+    assert_eq!(shell.pipe(rows, "submit -c exchanges - --id 1 --json").json(0)["batch"], 1);
+    site.set_saved(1);
+    shell.run("desk remove -c old").succeeds();
+    site.assert_sound();
+}
+
+#[test]
+fn a_used_token_does_not_work_again_under_a_new_anchor() {
+    let site = Site::running(SMALL);
+    let shell = &site.shell;
+    let (_, token) = invite(shell, "relay");
+    shell.run(&format!("join first --token {token}")).succeeds();
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    shell.run("anchor found -c c").succeeds();
+    LEDGERS.iter().for_each(|name| site.start(name));
+    shell.run(&format!("join second --token {token}")).fails_with("has expired");
+}

@@ -1,0 +1,76 @@
+//! Once it is set, no one person can destroy history or lower a demand, and the record names each.
+
+use rootbook_archive::Command;
+use rootbook_control::Control;
+use rootbook_protocol::BatchNumber;
+use rootbook_rpc::{Route, StatusCode};
+use serde_json::json;
+
+use crate::shell::Ran;
+use crate::site::Site;
+
+fn run_as(site: &mut Site, person: &str, line: &str) -> Ran {
+    site.shell.set_variables(vec![("ROOTBOOK_SIGNER".into(), person.into())]);
+    site.shell.run(&format!("{line} -c c"))
+}
+
+/// Gives the proposal's file.
+fn propose(site: &mut Site, line: &str) -> String {
+    let due = Control::open(&site.shell.path("c")).unwrap().records().due().unwrap();
+    run_as(site, "ann", line).fails_with("takes a second person");
+    format!("c/proposal-{due}.json")
+}
+
+#[tokio::test]
+async fn weakening_takes_two_and_revoking_one() {
+    let mut site =
+        Site::running("--provers 1 --relays 1 --auditors 3 --slice-bits 2 --compute-threads 2");
+    site.pay(2);
+    site.wait_until_stored();
+    for name in ["ann", "bo"] {
+        let key = site.shell.run(&format!("control keygen {name} --json")).json(0)["key"].clone();
+        let add = format!("control signers --add {name}={}", key.as_str().unwrap());
+        run_as(&mut site, "", &add).succeeds();
+    }
+    run_as(&mut site, "", "control signers --need 2").succeeds();
+    run_as(&mut site, "", "desk remove").fails_with("ROOTBOOK_SIGNER");
+    run_as(&mut site, "ann", "pin --batch 1").succeeds();
+
+    let cluster = Control::open(&site.shell.path("c")).unwrap();
+    for command in [Command::Keep { ms: 1 << 30 }, Command::Release(BatchNumber(1))] {
+        let node = cluster.admin_transport().unwrap().peer("ledger-1");
+        let refusal = node.post_json(Route::Retention.path(), &(0, command)).send().await.err();
+        assert_eq!(refusal.and_then(|it| it.status()), Some(StatusCode::FORBIDDEN));
+    }
+    let overtaken = propose(&mut site, "control signers --need 1");
+    std::fs::rename(site.shell.path(&overtaken), site.shell.path("overtaken")).unwrap();
+    let proposal = propose(&mut site, "retention --keep 30days");
+    run_as(&mut site, "ann", &format!("control sign {proposal}")).fails_with("second person");
+    assert!(run_as(&mut site, "", "retention --json").json(0)["keep_ms"].as_u64() > Some(1 << 37));
+    let made = run_as(&mut site, "bo", &format!("control sign {proposal} --json")).json(0);
+    assert_eq!(
+        (&made["by"], &made["what"]),
+        (&json!(["ann", "bo"]), &json!(["cuts the retention to 30 days"]))
+    );
+    assert_eq!(run_as(&mut site, "", "retention --json").json(0)["keep_ms"], 30 * 86_400_000_u64);
+    run_as(&mut site, "bo", "control sign overtaken").fails_with("another change has come");
+
+    let key = site.shell.run("auditor keygen firm --name firm --json").json(0)["key"].clone();
+    let enrol = format!("auditor enrol --name firm --require 4 --key {}", key.as_str().unwrap());
+    let due = cluster.records().due().unwrap();
+    for line in [&enrol, "auditor revoke --name auditor-3 --require 1"] {
+        run_as(&mut site, "ann", line).fails_with("nothing is changed");
+    }
+    assert_eq!(cluster.records().due().unwrap(), due);
+
+    run_as(&mut site, "bo", "auditor revoke --name auditor-3 --stolen").succeeds();
+    let demanded = cluster.trust().unwrap().demand();
+    site.shell.write(
+        "lower.json",
+        site.shell.read("c/trust.json").replace("\"at_least\": 2", "\"at_least\": 1"),
+    );
+    let proposal = propose(&mut site, "control apply lower.json");
+    assert_eq!(cluster.trust().unwrap().demand(), demanded);
+    run_as(&mut site, "bo", &format!("control sign {proposal}")).succeeds();
+    assert_eq!(site.shell.read("c/prover-1/trust.json"), site.shell.read("lower.json"));
+}

@@ -1,0 +1,101 @@
+//! The routes by which control records pass from member to member, and a ledger node orders the next.
+//!
+//! Nothing is judged here. Whoever keeps the member's folder checks and saves them.
+
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{Refusal, Request, Response, Role, Route, SignedRecord, query, read_json, reply};
+
+/// A page of records ends with the one that passes this.
+pub const RECORD_PAGE_BYTES: usize = 1 << 20;
+pub(crate) const MAX_RECORDS_BYTES: usize = RECORD_PAGE_BYTES + 2 * SignedRecord::MAX_BYTES;
+
+/// A question, and where to answer it.
+pub type Asked<Q, A> = (Q, oneshot::Sender<Result<A, Refusal>>);
+
+/// Passes a route's requests to the task that answers them. With no such task, there is no such route.
+pub struct Counter<Q, A>(Mutex<Option<mpsc::Sender<Asked<Q, A>>>>);
+
+impl<Q, A> Default for Counter<Q, A> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<Q, A> Counter<Q, A> {
+    pub fn open(&self) -> mpsc::Receiver<Asked<Q, A>> {
+        let (sender, receiver) = mpsc::channel(1);
+        *self.0.lock() = Some(sender);
+        receiver
+    }
+
+    pub async fn ask(&self, question: Q) -> Result<A, Refusal> {
+        let queue = self.0.lock().clone().ok_or_else(Refusal::no_route)?;
+        let (sender, answer) = oneshot::channel();
+        queue.send((question, sender)).await.map_err(Refusal::unavailable)?;
+        answer.await.map_err(Refusal::unavailable)?
+    }
+}
+
+#[derive(Default)]
+pub struct RecordSync {
+    newest: watch::Sender<Option<SignedRecord>>,
+    /// For a page of records, from a number on.
+    pub pages: Counter<u64, Vec<SignedRecord>>,
+    /// Answered once those that follow the newest are saved, with the number that is due next.
+    pub offers: Counter<Vec<SignedRecord>, u64>,
+    /// Says whether a record may come next, and saves nothing.
+    pub checks: Counter<SignedRecord, ()>,
+    /// On a ledger node. Answered with the record that has that number in the anchor, which may be a rival.
+    pub proposals: Counter<SignedRecord, SignedRecord>,
+}
+
+impl RecordSync {
+    pub fn newest(&self) -> Option<SignedRecord> {
+        self.newest.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Option<SignedRecord>> {
+        self.newest.subscribe()
+    }
+
+    pub fn show(&self, newest: Option<SignedRecord>) {
+        self.newest.send_if_modified(|shown| std::mem::replace(shown, newest) != *shown);
+    }
+
+    /// The number of the first record that this member lacks.
+    pub fn due(&self) -> u64 {
+        self.newest.borrow().as_ref().map_or(0, |newest| newest.number() + 1)
+    }
+
+    pub(crate) async fn answer(
+        &self,
+        route: Route,
+        caller: Role,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        match route {
+            Route::Records => {
+                let from = query(request.uri(), "from")?.unwrap_or(0);
+                let mut page = Vec::new();
+                if from < self.due() {
+                    page = self.pages.ask(from).await?;
+                }
+                if caller.is_auditor() {
+                    page = page.into_iter().map(SignedRecord::for_auditors).collect();
+                }
+                Ok(reply::json(&page))
+            }
+            Route::OfferRecords => {
+                let offered = read_json(request, MAX_RECORDS_BYTES).await?;
+                Ok(reply::json(&self.offers.ask(offered).await?))
+            }
+            Route::ProposeRecord => {
+                let proposed = read_json(request, SignedRecord::MAX_BYTES).await?;
+                Ok(reply::json(&self.proposals.ask(proposed).await?))
+            }
+            _ => Err(Refusal::no_route()),
+        }
+    }
+}
