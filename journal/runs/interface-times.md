@@ -220,7 +220,7 @@ From the same run, as medians of 11 calls on one connection, or of 3 for a strea
 The ledger nodes' calls to each other, a proof server's to another [range](../../docs/operator.md#key-ranges), and the order that `pin` posts are
 timed only as part of those jobs.
 
-Some of the [monitor](../../docs/operator.md#watch)'s answers grow with the number of nodes. The 39 are the first table's cluster.
+Some of the [monitor](../../docs/runbook.md#watch)'s answers grow with the number of nodes. The 39 are the first table's cluster.
 
 | `GET`, in wall ms | Small | Large | 39 nodes |
 |---|--:|--:|--:|

@@ -1,4 +1,4 @@
-# Rootbook's alerts, for a batch every 500 ms. docs/operator.md says what to do about each.
+# Rootbook's alerts, for a batch every 500 ms. docs/runbook.md says what to do about each.
 groups:
   - name: rootbook-roots
     rules:

@@ -140,9 +140,8 @@ fn settings(shell: &Shell) -> String {
 }
 
 #[test]
-fn the_operators_guide_says_what_to_do_about_every_alert() {
-    let (rules, guide) =
-        (Shell::new().run("monitor --print rules").succeeds(), page("operator.md"));
+fn the_runbook_says_what_to_do_about_every_alert() {
+    let (rules, guide) = (Shell::new().run("monitor --print rules").succeeds(), page("runbook.md"));
     let alerts = Vec::from_iter(rules.lines().filter_map(|it| it.split("alert: Rootbook").nth(1)));
     assert!(!alerts.is_empty());
     for alert in alerts {
