@@ -32,6 +32,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The anchor](anchor.md)
 - [The anchor in etcd](anchor-in-etcd.md)
 - [Writing the anchor while the seal commits](anchor-beside-the-seal.md)
+- [Why a tag sleeps on a MinIO of four](minios-locks.md)
 - [Telling an anchor from its copy](copied-anchors.md)
 - [Changing the members](members.md)
 - [Sites, and where the lead goes](sites.md)
@@ -48,6 +49,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Node storage](node-storage.md)
 - [The in-place engine](in-place-engine.md)
 - [Auditors keep leaves](leaves.md)
+- [A ledger with many assets](many-assets.md)
+- [What a change costs a ledger node and a proof server](written-bytes.md)
 - [Hashing at the processor's limit](hashing.md)
 - [Rehashing](rehashing.md)
 - [Restarting from a cache](restart-cache.md)
@@ -81,7 +84,10 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The one rule that deletes](retention-policy.md)
 - [Reading the past](reading-the-past.md)
 - [Pacing reads of the store](pacing.md)
+- [Serving a crowd at a pinned batch](served-pins.md)
+- [Packing a million changes a second](packing-a-million.md)
 - [Statements of an account](statements.md)
+- [Statements for every account](statements-for-all.md)
 - [Evidence that outlasts keys](lasting-evidence.md)
 - [The support desk](support-desk.md)
 - [Past proofs on the public port](past-proofs-in-public.md)
@@ -163,7 +169,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Seven more runs with faults](runs/seven-more-fault-runs.md)
 - [The final check](runs/final-check.md)
 - [At full size, with the store](runs/full-size.md)
-- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md)
+- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md), and [at `3f7db251`](where-the-time-goes-3f7db251.md)
+- [The manual's figures up to `76499c28`](runs/figures-up-to-76499c28.md)
 - [A crash day and a crowd](runs/crash-day.md)
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
 - [What the fixes after 19374bec cost](runs/cost-of-the-correctness-fixes.md)
