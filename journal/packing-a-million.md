@@ -52,6 +52,43 @@ A job is behind once half of the next one's batches have come. Its parts then ru
 
 With the store in memory, threads by themselves doubled the rate, as that memory holds only two parts. The slow stores' rows give the old build the limit that it had at full size.
 
+## Large writes
+
+A keeper's writes have a window. Held against a small write's time, every part would seem late, so those of 2 MiB or more are held against each other.
+On a paused clock, 32 parts of 42 MB at 20 MB/s a connection take 14.7 s, up to eight at once. Two at once would take 34. Where all share a line of 40 MB/s, at most three go.
+
+## Keeper nodes
+
+**Unfinished.** The crate `archive` can deal work out, but the node, its role and its commands are in [a patch](../experiments/keeper-nodes.patch). So ledger nodes do everything for now.
+
+The link is one machine's limit, so the work must be able to leave the ledger nodes. The ledger node whose turn it is still decides what is due, writes the manifest and proposes the edition.
+It deals the heavy part out in *shares*, each some whole slices and parts, to be made and read back. Each node takes one at a time, and there are about two for each, so a quick node takes more.
+
+| What happens | Then |
+|---|---|
+| A node refuses, fails, or is silent for 5 s | Its share goes to another. A silent one is left out for 20 s. |
+| It is only slow | An idle node repeats its share after twice the longest so far. With one keeper node, nothing does. |
+| All fail, or their answers do not add up | The ledger node does the job, and skips the parts that are there. |
+| It has another store, or an old copy | It finds that the newest stored batch is missing, and refuses. |
+
+The first ledger node's scrub is dealt out too, and each keeper node scrubs at its own rate. The other ledger nodes go on scrubbing slowly by themselves, which checks on the keeper nodes.
+A keeper node's word that it has read a share back is believed, as a ledger node's is. It could as well delete the store.
+
+## Shorter spans
+
+`ROOTBOOK_SPANS` gives a whole process other spans. A store that was made so says it in each edition, under a version that earlier releases refuse, and a process with other spans refuses it too. A usual store's bytes are as they were.
+The simulator's `--spans` has spans of 8, 16, 32 and 64 batches, and parts of 16 versions. Twelve seeds ran, with the patch's keeper nodes. Three passed, and nine failed only two checks that do not allow for these runs:
+that a keeper node is at the newest batch, and that a harmed small block is mended, which by reading had been merged and swept. The patch changes both checks, and the seeds were not run again.
+
+## Uploads
+
+A batch of 25 MB took 0.7 to 2.2 s to upload, and `stored` trailed by up to 10 s. Reading the code gave four causes, whose gains were not told apart.
+
+- Only 128 MiB of batches, which is five, could be in hand. It is now a 64th of the node's memory if that is more.
+- An upload of over a second, and over twice the quickest, passed for a crowded line. Its size now counts.
+- The next nodes' turns came after 250 and 500 ms, so they sent it again. Those now wait for its size too.
+- The bucket's client hashed each object on a thread that serves sockets.
+
 ## Not chosen
 
 | Option | Why not |
@@ -59,4 +96,15 @@ With the store in memory, threads by themselves doubled the rate, as that memory
 | Skip the reading back, or check the bytes before they are sent | It would save a third of the traffic, but a block must be read back before its sources may go. |
 | Pack small blocks from the node's own cache | It would save a fifth of the traffic, on ledger nodes only. Packing is also what first notices a damaged batch in the store, while a cache can still mend it. |
 | Hand only the merge to other threads | The digests of sources, and all of a snapshot's work, would have stayed on one thread. |
+| Keeper nodes that decide for themselves, and meet in the store | Each would need a trusted chain of headers, and new objects to say which slices were read back. Pins' promises are on the ledger nodes. |
+| Ledger nodes that share the work among themselves | It would load the majority that a root waits for. One busy node is outvoted. |
+| Spans as a field of each run | Backups, restores, upgrades and auditors' histories each make runs of their own, and one with the wrong spans would read a short block as a whole one. |
 | A larger span, or another format | Nothing needed it, and old stores keep their bytes. |
+
+## Next steps
+
+1. Apply the patch. Its tests passed on real processes and in `archive`. Its last changes to the simulator and the checker were never compiled.
+2. Run `search 100 --spans`, and add a few such seeds to `scripts/test`.
+3. Run `pack_rate` on the slow stores again. The figures above had memory for two parts and no window for large writes, and are under a million a second.
+4. Run a cluster at a million changes a second for 40 minutes, with and without keeper nodes. Nothing has shown yet that packing stays level there, or that `stored` trails by under 2 s. Large blocks and snapshots were not timed either.
+5. Count a snapshot's reads under way, which can add 256 MiB to a job's memory. Give a keeper node only the routes that it needs.
