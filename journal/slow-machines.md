@@ -1,0 +1,94 @@
+# One slow machine, and the way to a cosigned proof
+
+At `76499c28` a cosigned proof took 387/646 ms at full size. One relay kept following a slow ledger node, and delayed six auditors and a proof server.
+The aim was 200/280, and a p99 that rises by under a quarter while any one machine is slow. Times are ms from the close, as p50/p99 unless they say otherwise.
+
+## Where the time was
+
+[Leaves](leaves.md) had already taken the auditors' disks off the path. At `3f7db251`, over 1,010 batches at full size, a cosigned proof took 221/355:
+
+| Step | ms, p50 | Floor | Why |
+|---|--:|--:|---|
+| The root | 16 | 5 | |
+| The delta reaches a relay | 28 | 7 | 1.7 MB. It runs beside the next step. Through a second relay it took 38 |
+| Its last byte reaches half of the auditors | 133 after the close | 63 | 50 of distance, and **64 for 2.15 MB at the pace of 32 MiB a second** |
+| Replay, after that byte | 4 | | The rest is done while the bytes come |
+| The auditor's sync | 1.3 | 0.2 | |
+| The cosignature's way back | 51 | 50 | One flight, on a connection of its own |
+| From the median cosignature to the 20th | 6 | | |
+| The user asks for a proof | 25 | 3 | One proof took 20 under this load |
+
+So the bytes are the time. Leaves cost that: they cannot expand a short slice, so a blind change is 64 bytes again, and not 40. Five relays' links carry 63 MB a batch, which is about 80 ms.
+There is no HTTP/2, so no window but TCP's. TLS adds no flight to an open stream.
+
+## The rig
+
+`bench/cluster/slow_machines.sh` is a model at a quarter of full size: 3 ledger nodes, 2 proof servers, 3 relays and 18 auditors, of which 12 must cosign. Its anchor is a folder, and its machines have no distance but the auditors'.
+A slow machine is stopped for 4 ms in each 6. A slow disk takes 40 ms more for a sync, and writes 20 MB a second.
+
+These are release builds of `1d57f6de` and of this work, in turn, on a quiet AMD EPYC of 32 cores. **Each cell is one run of 30 batches, so it gives the median and the worst, and no p99.**
+
+| | Root, before | After | Cosigned, before | After |
+|---|---|---|---|---|
+| Calm, just after the start; two runs | 7.0/11; 6.8/8.5 | 6.7/11; 7.5/12 | 237/341; 235/336 | 180/264; 181/268 |
+| The leader's cores | 18.6/32 | 7.7/13 | 197/258 | 179/217 |
+| The same, in its first 6 s | 19.8/25 | 15.4/22 | 196/202 | 187/193 |
+| The leader's disk | 7.7/9.2 | 7.0/12 | 187/256 | 179/220 |
+| The cores of the ledger node that feeds a relay | 6.1/12 | 6.6/12 | 191/279 | 180/219 |
+| A relay's cores | 7.3/9.0 | 7.1/13 | 189/257 | 187/237 |
+
+The calm rows came first, while connections were young, which cost the old build most. Its settled median is about 187. So later rows show only that a fault costs little, and not exactly how much.
+The worst batches fell at like places in both builds. I take them for batches of new balances, which have half as many bytes again, but did not trace them.
+
+| Calm, just after the start | Before | After, without turns | After |
+|---|---|---|---|
+| CUBIC, with no slow start after idle, as packaged | 237/341 | 193/293 | 180/264 |
+| CUBIC, as Linux comes | 251/348 | 193/294 | |
+| BBR | 210/274 | | 203/262 |
+
+## The decisions
+
+**Two turns on a relay's link** gain 12 ms at the median, and about 30 at worst. The two thirds of its auditors that cosigned soonest get the batch at one and a half times the pace, and the rest then at twice it.
+I had hoped for 22. Three times the pace would have the last third end no later than before, but an auditor's own link may not carry that. BBR paces the bytes itself, and may leave less to gain.
+
+**Warm connections.** Only streams of short slices had frequent heartbeats, so leaves had lost them unnoticed. With them, slow start after idle costs nothing: 193 either way, where it had cost 14.
+My first change gave them to every stream. But the TypeScript auditor counts heartbeats as seconds, so a follower asks with `extra=warm`. The gain from 237 to 193 is this and the next change together, and I did not part them.
+
+**Whichever source has it first.** A follower hears the heads of three sources, at 13 bytes a batch each.
+
+| Option | Verdict |
+|---|---|
+| Read two sources at once | Twice the bytes, on the links that are the limit |
+| Share the slices among all sources | The slow one is then in everybody's tail |
+| Ask for each batch where it is first heard of | A round trip more for every batch, and all would pick the same node |
+| **Keep a stream, and drop it for a rival that has the batch if it has not begun within 3 ms and three round trips** | For relays and proof servers. No byte comes twice, but for one batch on going home, once in 10 s at most |
+| **Leave a source that was late for three batches** | For all. A far auditor can do no more, since a new connection takes longer than a late batch |
+
+In simulated time, a ledger node that is 100 ms late now delays no batch by over 6 ms, for under 2% more bytes. The old hedge waited 100 ms at the least, and soon took that for usual.
+Only relays of one level are compared, or the first level would draw every auditor. The leader is no rival, since its link carries the roots. Heads are not signed, so a source that wins and then sends nothing is shunned.
+
+**Five ledger nodes feed eight relays,** two each, as three feed four. At full size the fifth relay read the first, and was the last in over 200 of 1,010 batches. This was not timed.
+
+**A cosignature goes to three relays:** the one that feeds the auditor, and the first others in the roster that take it. For 100 auditors and 17 relays that is 300 posts a batch, and 300 copies to each proof server, for 1,700.
+
+| Option | Why not |
+|---|---|
+| Straight to the proof servers | It saves a local hop, about 1 ms, and opens their members' port to outsiders |
+| Each auditor's own three relays | No relay would hear enough to say when a batch is cosigned, which `trace` and the monitor need |
+| Relays copy from each other | As many checks of signatures as before |
+
+A later relay that is asked for a batch's cosignatures asks the first two, so its answer is as before. Reports still go to every relay, since the rollback check reads them. So do the cosignatures of older auditors, and of the Python and TypeScript ones.
+
+**The lead** already left a node with twice the work, but only if that cost 5 ms, for 10 s on end, by a median of 16 batches. In the rig it stayed for all 21 s. Now it is 2 ms, for 2 s, of 8 batches, and the move waits for a root.
+It does not flap, because a node goes on reporting for ten minutes what it cost when it gave way. The first eight or so roots of a slow spell are still slow. A leader's slow disk delayed no root, so that policy is unchanged.
+
+The five hand-overs on [a MinIO of four](runs/minio-of-four-on-machines.md) probably came from `advance` in the anchor's keeper. It offers the lead after one write that outlasts 500 ms, even if the store was slow for all.
+That run had such roots, and refused writes beside them. This is from reading the code, and was not reproduced.
+
+## What stands in the way, in order
+
+1. **Nothing here has been timed at full size,** nor over 1,000 batches. The rig has not run a slow proof server or auditor, or a slow disk under any node but the leader.
+2. **A lost packet.** At full size single far links stalled for 400 to 670 ms, under BBR and CUBIC alike, in seconds with resent segments. If it is a batch's last packet, a few heartbeats 10 to 40 ms after the batch would show the loss a round trip later, without a time-out.
+3. **A batch that is larger than those before** takes a round trip more, since TCP's window has grown only to what was used.
+4. **More relays** are the plain way to fewer milliseconds: with four auditors each, the pace can rise by half.
+5. An auditor could remember the paths of recent batches. By arithmetic that saves a fifth of the bytes with skewed traffic, and none with uniform.
