@@ -85,9 +85,24 @@ It does not flap, because a node goes on reporting for ten minutes what it cost 
 The five hand-overs on [a MinIO of four](runs/minio-of-four-on-machines.md) probably came from `advance` in the anchor's keeper. It offers the lead after one write that outlasts 500 ms, even if the store was slow for all.
 That run had such roots, and refused writes beside them. This is from reading the code, and was not reproduced.
 
+## A million changes a second
+
+**Distant auditors are not fed at that rate with Linux's usual buffers.** A connection carries 4 MB a round trip, so at full size they fell 10 s behind at 700,000 changes a second. With `tcp_wmem` at 32 MB on the relays, four of six stayed level at a million.
+An auditor splits its stream only when it is 16 batches behind, and joins it again once level. Its streams also stop reading while they wait for the earlier ones.
+
+`experiments/streams-for-large-batches.patch` mends both. In simulated time, batches that take one stream 700 ms then arrive within 150. It passes the tests of the feed, the replica and the auditor, the simulator's scenarios, and 190 seeds, of which few split a stream.
+**It has not been timed on real sockets,** and while an auditor's stream is split it has no hedge and finds no relay tardy. With the patch's rig, this shows the fault at a sixteenth of the scale. Without the fix a test build gave a median of 7.9 s, on a busy machine:
+
+```sh
+PART=16 RELAYS=1 AUDITORS=2 ENTRIES=200000 LINK_MBIT_S=10000 CHANGES=500000 TRAFFIC=uniform \
+    REST_SECONDS=20 bench/cluster/slow_machines.sh target/release/rootbook calm
+```
+
+Time the patch that way and land it. Then raise `tcp_wmem` in the package, for auditors that read one stream.
+
 ## What stands in the way, in order
 
-1. **Nothing here has been timed at full size,** nor over 1,000 batches. The rig has not run a slow proof server or auditor, or a slow disk under any node but the leader.
+1. **Nothing here has been timed at full size,** nor over 1,000 batches. The rig has not run a slow proof server or auditor, a slow disk under any node but the leader, or 100 auditors, whose figures above are arithmetic.
 2. **A lost packet.** At full size single far links stalled for 400 to 670 ms, under BBR and CUBIC alike, in seconds with resent segments. If it is a batch's last packet, a few heartbeats 10 to 40 ms after the batch would show the loss a round trip later, without a time-out.
 3. **A batch that is larger than those before** takes a round trip more, since TCP's window has grown only to what was used.
 4. **More relays** are the plain way to fewer milliseconds: with four auditors each, the pace can rise by half.
