@@ -110,7 +110,7 @@ The Python library and the TypeScript verifier fetch no proofs, so they have not
 
 ## Why proofs had a tail, and idle cores
 
-Both are from the records of earlier runs on separate machines. Neither was tried again with the cause removed.
+The causes are from the records of earlier runs on separate machines, which were not repeated.
 
 **On [a MinIO of four](runs/minio-of-four-on-machines.md), p99 was 0.6 to 1.6 s.** It has two causes.
 
@@ -120,7 +120,8 @@ Both are from the records of earlier runs on separate machines. Neither was trie
 The cure for the first is [a quicker write](minios-locks.md). Not waiting is unsafe, since [the slot may hold a closing marker](one-look-for-a-round.md#options).
 
 **Flat out, one server gave 55,000 a second with three cores idle.** That was a closed loop, at 60 / 300 ms a request, through tunnels on which the server resent 1,400 to 9,600 segments a second whenever it sent over 40 MB/s.
-Its event loops were waiting for requests, so the figure is the network's and not the server's.
+So I take the figure for the network's. Over loopback, with 20 million entries and TLS, 8 cores of a quiet EPYC gave 138,300 and 137,145 a second in two runs of `bench/cluster/proofs.sh`, with every core busy at 58 µs a proof.
+At 20,000 a second, with the anchor in a folder, a proof took 3.5 / 7.5 and 3.4 / 6.3 ms. Nothing was changed for either.
 
 **At the usual load the median is the round.** With etcd paused a stale proof took 2 ms, and a fresh one 20. Two trips of 2.2 ms, a read of 7 and half of the 7 between looks make 15, before any wait for a round to begin.
 

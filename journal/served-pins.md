@@ -39,3 +39,26 @@ The server's own tree comes first. A copy is begun only if half its size would s
 The copy is read at the keeper's gentle pace, and hashed on three threads of low priority. A crowd has 16 threads and limits of its own.
 
 A server that holds a key range still copies the whole batch. Routing to holders would save disk, at a second hop for each tag. With `served.index_mib = 0` a server leaves pins to others, which then need an address of their own.
+
+## Measured
+
+One run of `bench/cluster/audit.sh`, on a quiet AMD EPYC of 32 cores, with TLS and the store in a folder. Each server had 8 cores, and each load lasted 15 s. A whole check is a new connection and 8 tags. Times are p50 / p99 in ms, and no answer was wrong.
+**This is 154 million entries and not 300,** since all nodes shared 77 GB of disk. The copies had just been written, and memory had room for them, so this says nothing of a cold disk.
+
+| Case | Whole checks, of 5,000 a second | Cores a server | Beside them: one of 20,000 proofs a second | A root |
+|---|---|--:|---|---|
+| The usual load alone | | | 3.4 / 8.7 | 32 / 95 |
+| While copying | | | 3.5 / 17.7 | 38 / 86 |
+| **A served pin** | **All 75,000, in 4 / 8** | 2.9 | 3.4 / 8.4 | 29 / 38 |
+| A plain pin at `1d57f6de`, of only 5 million entries, for 5 s | 589 of 25,000 | All | 97 / 683 | 48 / 87 |
+
+`pin --serve` took 48 s, with 8,004 MiB and 105 CPU seconds on each server, counting 15 s of the usual load.
+
+**The later steps failed.** As the page makes them, 17,683 of 75,000 checks failed, and in the step for a cold copy 73,330. `pin --serve` then said that neither server had room, and that neither had a copy.
+So the shared disk had filled and both had removed theirs, as they should, and I take that for the cause. The usual load lost no proof, but its p99 rose to 365 and two roots were late.
+
+## Next, in order
+
+1. Run 300 million entries on separate machines, with the page, a cold disk and a restart. None of those is measured.
+2. Back off further when the store keeps giving a wrong slice. It is now read again every 2 s.
+3. A crowd at a batch that is not served still takes every core that is free, and slows the newest proofs.

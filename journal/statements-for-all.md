@@ -28,3 +28,22 @@ Up to 40,000 accounts still share one pass with no copy, as do any number with `
 ## The output
 
 Forty million files are too many for one folder of ext4, so each million after the first has a subfolder. `--out -` prints JSON Lines instead, for a program that stores or sends them.
+
+## Measured
+
+**The hour is not shown.** These are single runs of `bench/cluster/statements.sh`.
+
+| Build | Ledger and period | Accounts | Result |
+|---|---|--:|---|
+| `1d57f6de`, on a quiet machine of 32 cores | 15 million entries, 100 batches of 50,000 | 10,000, to a folder | 19 s, and 46 CPU seconds |
+| With the copy, on the same | The same | 2,000,000, to `wc` | Stopped unfinished after 170 s, setting up included. The aim allows 180 for the command alone. The machine averaged 9 busy cores |
+| With the copy, a debug build on 4 busy cores | 60,000 entries, 10 such batches | 8,000, to `wc` | 6 s, and 11 CPU seconds: 1.4 ms and 25 KB each |
+
+So the CPU for a statement of few lines is within the 2.9 ms, but most cores were idle. My guess is standard output, where each statement holds one lock while a pipe takes it. That was not profiled.
+
+A month at the full load has 6,500 lines for each account, which leaves under 0.4 µs for each, and needs 2 TB of scratch. Nothing of that size was run.
+
+## Next, in order
+
+1. Profile `--out -` on 32 cores, and time a folder beside it.
+2. Time all 40 million accounts.
