@@ -66,6 +66,7 @@ impl Plan {
         let largest_batch = (peak_entries / pick(&[3, 10, 20])).min(100_000);
         let settings = Settings {
             cache_from_records: Settings::default().cache_from_records,
+            cache_up_to_batch: Settings::default().cache_up_to_batch,
             row_depth: 0,
             retained_versions: pick(&[1, 2, 10, 100, 100]) as usize,
             memory_mib: pick(&[0, 0, 1, 64, 512, 2048]),
