@@ -32,6 +32,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The anchor](anchor.md)
 - [The anchor in etcd](anchor-in-etcd.md)
 - [Writing the anchor while the seal commits](anchor-beside-the-seal.md)
+- [A root in one round trip](one-round-for-a-root.md)
 - [Why a tag sleeps on a MinIO of four](minios-locks.md)
 - [Telling an anchor from its copy](copied-anchors.md)
 - [Changing the members](members.md)
@@ -66,6 +67,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One transport for everything](transport.md)
 - [Fan-out: from one batch to thirty auditors](fan-out.md)
 - [Distant auditors: one flight for each batch](distant-auditors.md)
+- [One slow machine, and the way to a cosigned proof](slow-machines.md)
 - [Cosignatures that a hub lacks](owed-cosignatures.md)
 - [Knowing that an answer is fresh](freshness.md)
 - [One look at the anchor for a round of freshness](one-look-for-a-round.md)
