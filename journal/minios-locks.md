@@ -59,6 +59,8 @@ The second build also had [claims](one-round-for-a-root.md), which do nothing wi
 
 So the tail is about a third, and the median no better. One run printed nothing within its 50 s, set-up included, and left no log. **Why is not known.** The script's wait for its bucket had no limit, and is a suspect.
 
+A repeated create can meet its own first copy, and be told first that the slot is taken. The claim then reported another's slot, as the contract test showed on a busy MinIO. It now reads the slot's mark, and has won if that is its own.
+
 ## The lead
 
 On [separate machines](runs/minio-of-four-on-machines.md), the leader handed over five times with no fault. It does so when a peer gets a slot first, after 500 ms. One sleep on a lock was enough for that, and a new leader is no better off.

@@ -45,7 +45,7 @@ The disk won, because a full one stops roots on every node at once, and a slow r
 **Fewer paths are hashed.** A change nearly always replaces a record, which its tag finds. So a fetch no longer hashes the records that later changes replaced, and a compaction hashes only the buckets with an insert.
 With 25,000 changes a batch and a cycle of a fifth of the entries, the two together took 4.15, 4.42 and 4.71 µs to 4.12, 4.23 and 4.49. That is too little to tell them apart here.
 
-**A cycle grows with the ledger.** It was at most 134 million changes, and may now be half the entries if memory allows. At 2.5 billion and 500,000 a batch, `fold_cycle_batches` then sets the pace, which by arithmetic is 260 bytes for 1,300.
+**A cycle grows with the ledger.** It was at most 134 million changes, and may now be half the entries if memory allows. At 2.5 billion and 500,000 a batch, the memory that is set aside for 600 batches then sets the pace, which by arithmetic is about 470 bytes for 1,300.
 That was not run. At the usual load the bytes are as before, 457 in the runs above, and they still grow with the ledger.
 
 ## Records in place

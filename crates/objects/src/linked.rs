@@ -341,7 +341,12 @@ impl Slots for LinkedSlots {
         )
         .await;
         let creation = creation?;
-        if creation.value == Creation::Taken {
+        let is_taken = creation.value == Creation::Taken;
+        // A repeat may have met the first copy, and been answered before it.
+        let is_own = is_taken
+            && self.locks_names()
+            && self.view(slot..=slot, None).await?.link(slot) == Some(link);
+        if is_taken && !is_own {
             return match self.prospect(slot).await? {
                 Prospect::Settled(claim) => Ok(claim),
                 Prospect::Free { .. } => Err(StoreError::unreachable(format!(
@@ -354,7 +359,7 @@ impl Slots for LinkedSlots {
             return Ok(Claim::NoPredecessor);
         }
         view.links.insert(slot, Some(link));
-        if !creation.is_synced {
+        if is_own || !creation.is_synced {
             view.unsynced.insert(slot);
             *self.newest_made_unsynced.lock() = Some(slot);
         }

@@ -252,7 +252,9 @@ mod tests {
     #[test]
     fn a_cycle_grows_with_the_ledger() {
         let load = Load { entries: 2_500_000_000, largest_batch: 500_000, ..OPEN };
-        assert_eq!(budget(256 << 10, 100, load).changes_in_a_cycle, load.entries / 2);
+        let cycle = budget(256 << 10, 100, load).changes_in_a_cycle;
+        assert_eq!(cycle, RESERVED_BATCHES * load.largest_batch);
+        assert!(cycle > 2 * LONG_CYCLE_CHANGES);
     }
 
     #[test]

@@ -47,7 +47,7 @@ mod tests {
             preference.member()
         };
         assert_eq!([1, 1, 2, 1, 0, 1, 1].map(after), [1; 7]);
-        assert_eq!([2, 2, 2, 2].map(after), [1, 1, 2, 2]);
+        assert_eq!([2, 2, 2, 2].map(after), [1, 2, 2, 2], "the second makes a tie");
         preference.note_stand_in(0);
         assert_eq!(preference.member(), 0);
     }
