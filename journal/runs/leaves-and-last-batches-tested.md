@@ -7,7 +7,7 @@ on loopback, with four slices. No auditor halted, showed another root or failed 
 
 | Fault | Steps | Now |
 |---|---|---|
-| With a new anchor, `restore` gives up batches that lie in the cluster folder | Save 4 to 8 while the store is away. Lose every machine and the anchor, and copy an auditor's `last-batches` in. After `anchor found --lost`, `restore --absent` exits 0 at batch 3, and mentions none of them. The help for `--absent` does warn of a fork. `take_from_trees` stops at the newest batch that a witness or the anchor knows. | Fixed: where the anchor is too new to know every batch, the newest signed header in each `last-batches` counts as a witness's |
+| With a new anchor, `restore` gives up batches that lie in the cluster folder | Save 4 to 8 while the store is away. Lose every machine and the anchor, and copy an auditor's `last-batches` in. After `anchor found --lost`, `restore --absent` exits 0 at batch 3, and mentions none of them. The help for `--absent` does warn of a fork. `take_from_trees` stops at the newest batch that a witness or the anchor knows. | Fixed: where the anchor is too new to know every batch, the newest signed header in each `last-batches` counts as a witness's. That first fix passed over a newest file with a bad bit, as a second model showed, so a damaged one now counts by its name |
 | A drill does not ask the followers | With a running proof server that has the unstored batches, it says that a restore would need a disk or the files. `restore` then needs neither. | Fixed: it takes their deltas as `restore` does |
 | One bad bit in a header hid another follower's sound copy | Copy in two followers' folders, and flip a bit in the header in the proof server's file. `restore` asked for the submitted files. | Changed in `94f5d3c7`, which was not run here |
 | Files of a history that was given up hid the right ones | Give up 4 to 8, save another 4 to 6, and lose the ledger again. With the old files in the proof server's folder and the new in the auditor's, it said `the anchor has another header for batch 6`. Without the old ones it was right. | The same. By reading, only the last 256 batches are compared with the anchor, so an older rival would still cause that refusal |

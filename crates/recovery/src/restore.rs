@@ -514,7 +514,7 @@ impl Restore<'_> {
             }
             if witnesses.awaited.is_nobody() {
                 if !anchored.is_all {
-                    witnesses.headers.extend(self.saved_headers(newest)?);
+                    self.hear_last_batches(newest, &mut witnesses)?;
                 }
                 witnesses.anchored = anchored;
                 let given = self.restoring.headers.iter().map(|one| ("--headers".to_owned(), *one));

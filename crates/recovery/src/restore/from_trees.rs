@@ -5,11 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use rootbook_archive::Life;
 use rootbook_feed::MAX_HEADERS;
-use rootbook_follower::LastBatches;
 use rootbook_follower::auditor::kept_header;
 use rootbook_io::ReadOnlyDisk;
 use rootbook_protocol::{BatchNumber, Encoded, Header, Published, Reader, SignedHeader};
-use rootbook_rpc::Member;
 
 use super::Restore;
 use crate::chain::{Chain, own_keys};
@@ -45,22 +43,33 @@ impl Restore<'_> {
         Ok(None)
     }
 
-    /// The newest header of each follower's `last-batches` that is here, if it is past `newest`.
+    /// Counts each follower's `last-batches` that is here as a witness of the batches past `newest`.
     ///
     /// An anchor that is too new cannot say that those were published, and the follower may be lost.
-    pub(super) fn saved_headers(&self, newest: BatchNumber) -> Result<Vec<(String, SignedHeader)>> {
+    pub(super) fn hear_last_batches(
+        &self,
+        newest: BatchNumber,
+        witnesses: &mut Witnesses,
+    ) -> Result<()> {
         let keyring = own_keys(self.cluster, &self.cluster.trust()?)?;
-        let is_signed = |signed: &SignedHeader| {
-            keyring.check(signed).is_ok() && !keyring.is_stolen(signed.header.key_id)
-        };
-        let newest_in = |(member, saved): (Member, LastBatches)| {
-            let later = saved.batches().ok()?.split_off(&(newest + 1));
-            let front = |batch| Published::read(&mut Reader::new(&saved.front(batch).ok()?)).ok();
-            let signed =
-                later.into_iter().rev().filter_map(front).map(|it| it.signed).find(is_signed)?;
-            Some((format!("{}'s data/last-batches", member.name), signed))
-        };
-        Ok(saved_batches(self.cluster)?.into_iter().filter_map(newest_in).collect())
+        for (member, saved) in saved_batches(self.cluster)? {
+            let who = format!("{}'s data/last-batches", member.name);
+            let later = saved.batches().unwrap_or_default().split_off(&(newest + 1));
+            for batch in later.into_iter().rev() {
+                let front = saved.front(batch).ok();
+                let published = front.and_then(|it| Published::read(&mut Reader::new(&it)).ok());
+                match published.map(|it| it.signed) {
+                    Some(signed) if keyring.is_stolen(signed.header.key_id) => {}
+                    Some(signed) if keyring.check(&signed).is_ok() => {
+                        witnesses.headers.push((who, signed));
+                        break;
+                    }
+                    // A damaged file still shows by its name that there was such a batch.
+                    _ => witnesses.numbers.push((who.clone(), batch)),
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A follower may have followed a thief. The chain must later reach whatever vouches here.

@@ -120,6 +120,13 @@ fn copied_last_batches_are_not_passed_over_when_the_anchor_is_lost_too() {
     site.rename("c/auditor-1/data/last-batches/2", "second-batch");
     shell.run(&restore).fails_with("auditor-1's data/last-batches knows of batch 4");
     site.rename("second-batch", "c/auditor-1/data/last-batches/2");
+    let last = "c/auditor-1/data/last-batches/4";
+    let sound = fs::read(shell.path(last)).unwrap();
+    let mut damaged = sound.clone();
+    damaged[4 + SignedHeader::BYTES - 1] ^= 1;
+    shell.write(last, damaged);
+    shell.run(&restore).fails_with("auditor-1's data/last-batches knows of batch 4");
+    shell.write(last, sound);
     assert_eq!(shell.run(&restore).json(0)["batch"], 4);
 }
 
