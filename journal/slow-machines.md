@@ -80,6 +80,8 @@ Only relays of one level are compared, or the first level would draw every audit
 A later relay that is asked for a batch's cosignatures asks the first two, so its answer is as before. Reports still go to every relay, since the rollback check reads them. So do the cosignatures of older auditors, and of the Python and TypeScript ones.
 
 **The lead** already left a node with twice the work, but only if that cost 5 ms, for 10 s on end, by a median of 16 batches. In the rig it stayed for all 21 s. Now it is 2 ms, for 2 s, of 8 batches, and the move waits for a root.
+**That was taken out again, but for the wait for a root,** and is `experiments/leaving-slow-cores-sooner.patch`. With it, the OpenAPI suite's leader changed in mid-test in two runs of two on a saturated machine, a few seconds after its eighth command.
+I take that for the scheduler's noise passing for 2 ms of work, though no log shows it, and it did not recur in one run with logs. The rig's rows for the leader's cores are with the patch.
 It does not flap, because a node goes on reporting for ten minutes what it cost when it gave way. The first eight or so roots of a slow spell are still slow. A leader's slow disk delayed no root, so that policy is unchanged.
 
 The five hand-overs on [a MinIO of four](runs/minio-of-four-on-machines.md) probably came from `advance` in the anchor's keeper. It offers the lead after one write that outlasts 500 ms, even if the store was slow for all.

@@ -10,8 +10,7 @@ use super::recent::RecentMax;
 use crate::Work;
 use crate::rpc::messages::Cost;
 
-/// Half of these must be slow, or two seconds' worth, before the node is.
-const BATCHES_KEPT: usize = 8;
+const BATCHES_KEPT: usize = 16;
 /// Leading may itself be what made a node slow. So it goes on reporting what it cost then, and the
 /// lead comes back only from a node that is much slower again.
 const MEMORY: Duration = Duration::from_secs(600);

@@ -200,38 +200,6 @@ async fn the_lead_leaves_a_slow_processor_and_comes_to_rest_if_leading_is_what_i
     assert_eq!(work(120, 50, true).await, 2);
 }
 
-/// A streamed batch leaves little work for its close, and a leader with a third of its cores was kept
-/// because it cost each root under 5 ms.
-#[tokio::test(start_paused = true)]
-async fn the_lead_leaves_a_third_of_the_cores_just_after_a_root_but_stays_through_short_spells() {
-    let mut cluster = Cluster::new(3, 0).await;
-    let first = settled(&mut cluster).await;
-    let term = cluster.status(first).term;
-    let batch = async |times_slower: u32| {
-        for (node, process) in cluster.processes() {
-            let times = if node == first { times_slower } else { 1 };
-            process.log.note_work(Work { total: times * 40 * MS, delay: times * 2 * MS });
-            process.log.note_root();
-        }
-        pause(100).await;
-        let after_the_root = cluster.status(first).term;
-        pause(400).await;
-        assert_eq!(cluster.status(first).term, after_the_root, "it moved between two roots");
-        after_the_root.0 - term.0
-    };
-    for _ in 0..10 {
-        for times_slower in [1, 1, 1, 1, 1, 1, 1, 9, 9, 9] {
-            assert_eq!(batch(times_slower).await, 0);
-        }
-    }
-    for times_slower in [[1; 8].as_slice(), &[3; 9]].concat() {
-        batch(times_slower).await;
-    }
-    for times_slower in [[3; 50], [1; 50]].concat() {
-        assert_eq!(batch(times_slower).await, 1);
-    }
-}
-
 /// A vote once had 3 s for the voter's sync and the round trip together.
 #[tokio::test(start_paused = true)]
 async fn a_leader_is_elected_at_the_longest_round_trips_and_syncs_together() {
