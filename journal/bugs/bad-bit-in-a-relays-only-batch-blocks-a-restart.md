@@ -1,6 +1,6 @@
 # One bad bit in a relay's only batch blocks a restart
 
-**Status:** open
+**Status:** a fix is in, but its script has not been run on it, so it stays listed
 
 **Found by** a model that checked the promises from outside. Simulator seeds 9202675 and 9204445 are this.
 
@@ -8,6 +8,6 @@
 
 **Cause** The relay has no earlier header, so it counts as an emptied witness. It cannot repair its cache, since a ledger node feeds nobody before the rollback check.
 
-**Why it stays** The relay cannot tell a ledger at genesis from one whose later batches it has lost, and that doubt is what a witness is for. It needs the same cure as an emptied auditor's deadlock.
+**Fix** I had thought that the relay cannot tell a ledger at genesis from one whose later batches it has lost. But its file of headers still has the damaged batch's header, which `restore` already reads from a stopped relay. A running one now shows that too. Seed 58 of `--ranges` met this bug.
 
 **Test** `testing/known/admitted/bad-bit-in-a-relays-only-batch-blocks-a-restart.py`, expected to fail.

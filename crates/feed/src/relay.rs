@@ -319,11 +319,13 @@ impl Relay {
         if let Some(seen) = seen_header(&request).filter(|_| caller.role != Role::Exchange) {
             self.pass_on(seen);
         }
+        // A disk with a damaged batch is not an emptied one, and only the ledger can mend it.
+        let damaged = || self.archive.header_of_damaged();
         let newest = || {
-            let head = self.archive.head().map(|head| head.signed);
+            let head = self.archive.head().map(|head| head.signed).or_else(damaged);
             head.into_iter().chain(self.ledgers.newest_seen()).max_by_key(|it| it.header.batch)
         };
-        let has_stored = || self.archive.durable().borrow().is_some();
+        let has_stored = || self.archive.durable().borrow().is_some() || damaged().is_some();
         if let Some(answer) = answer_rollback_check(&request, has_stored, || false, newest) {
             return Ok(self.newest_fence.swap(caller.role, &request, answer));
         }

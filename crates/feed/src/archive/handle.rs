@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootbook_archive::History;
 use rootbook_io::{Counter, Disk, Host, Lane, Metrics, Turns, Workers};
-use rootbook_protocol::{BatchNumber, Published};
+use rootbook_protocol::{BatchNumber, Published, SignedHeader};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use super::state::State;
@@ -132,6 +132,11 @@ impl Archive {
     /// The newest batch, durable or not.
     pub fn head(&self) -> Option<Arc<Published>> {
         self.0.head.borrow().clone()
+    }
+
+    /// If every batch was damaged at the start, the header that was filed for the newest.
+    pub(crate) fn header_of_damaged(&self) -> Option<SignedHeader> {
+        self.0.state.lock().header_of_damaged
     }
 
     pub fn watch_head(&self) -> watch::Receiver<Option<Arc<Published>>> {

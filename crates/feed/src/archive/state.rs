@@ -64,6 +64,8 @@ pub(super) struct State {
 
     /// The changes of key among the headers that have been appended or read since the start.
     pub(super) handovers: BTreeMap<BatchNumber, SignedHeader>,
+    /// The newest batch's, if every batch was damaged at the start.
+    pub(super) header_of_damaged: Option<SignedHeader>,
 
     /// As the writer last found it.
     pub(super) free_bytes: Option<u64>,
@@ -109,6 +111,10 @@ impl State {
                     state.suspects.insert(batch);
                 }
             }
+        }
+        if let Some(&newest) = state.suspects.last().filter(|_| state.head.is_none()) {
+            let slot = super::header_file::read(disk, newest..newest + 1).pop();
+            state.header_of_damaged = slot.and_then(|slot| slot.header().copied());
         }
         Ok(state)
     }
