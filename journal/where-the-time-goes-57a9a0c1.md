@@ -3,6 +3,9 @@
 **With etcd, close to root took 16.1/42 ms, and close to a cosigned proof 213/423.** On a MinIO of four a root took 85/490, which is under that MinIO's bare calls.
 A pin was served after 220 s, and two servers answered 2,500 whole checks a second at it, but not 5,000.
 
+**A million changes a second is not held.** Auditors were seconds behind from the start. After two minutes proof servers outgrew their memory, and after three so did ledger nodes.
+Later, both open auditors were killed for lack of memory, and a restarted proof server took ten minutes to be level. No answer was wrong, no node halted or panicked, and the root after 2,555 batches was the model's.
+
 Times are ms, as p50/p99. Each case ran once, on other machines than [the second table's](where-the-time-goes-3f7db251.md). Hosts took up to a third of a machine's eight cores for minutes ("stolen"), so small differences mean nothing.
 
 | What | At `3f7db251` | Now | Floor in this run | Target |
@@ -15,6 +18,7 @@ Times are ms, as p50/p99. Each case ran once, on other machines than [the second
 | One proof | 20/178 and 22/106 | 18/40 and 26/83 | About 9 | 15/30 |
 | Calls to etcd a second | 402 | 151 | | 200 |
 | Whole checks a second at a pin | | 2,500 | | 5,000 |
+| A million changes a second | 40 s, with two auditors behind | Ledger nodes for 150 s, proof servers for 120, and auditors behind | | 30 minutes |
 
 ## The questions
 
@@ -64,7 +68,7 @@ The least is a bound, from the best that each part did during the run. A root ne
 - **A whole batch hashes after it has arrived,** as before. Receiving it takes the leader 22.
 - **Deltas reach relays sooner:** 19 after the root where it was 26, and the last relay 29 where it was 45.
 - **Half of the auditors are 14 sooner, and the last tenth 22 later.** Sending first to the quickest is meant to do that. A cosigned proof gained 8 at the median, and lost 68 at p99.
-- **Proofs:** none of 10.1 million failed, was stale or took a second. The slower of the two generators had two cores stolen or a longer round trip than the other.
+- **Proofs:** none of 10.1 million failed, was stale or took a second. The slower of the two generators had two cores stolen.
 
 ### What machines did until 90% had finished
 
@@ -95,7 +99,7 @@ The longer fingerprint took a blind auditor from 1.5 to 2.3 µs a change, which 
 | At `3f7db251` | 200 | 114/969 | 1,234 | 10 | 315/1,266 | 27/2,257 and 37/2,953 | Some |
 | Now | 160 | 85/490 | 709 | 1 | 310/829 | 24/390 and 45/602 | 0 |
 
-Seals were committed at 10.6, and the anchor took 69 at the median. MinIO got 4.2 tags for a slot, less the probe's 0.8, and 252 reads a second. Another machine made a slot's three calls bare, 120 times in the same seconds, with no repeats:
+Seals were committed at 10.6, and the anchor took 69 at the median. MinIO got about 3.5 tags for a slot, and 252 reads a second. Another machine made a slot's three calls bare, 120 times in the same seconds, with no repeats:
 
 | Call | p50 | p90 | Worst |
 |---|--:|--:|--:|
@@ -104,7 +108,7 @@ Seals were committed at 10.6, and the anchor took 69 at the median. MinIO got 4.
 | Read | 16 to 18 | 29 to 30 | 72 |
 | All three | 90 to 113 | 337 to 357 | 536 |
 
-So a root now beats the bare calls, which were themselves 20 quicker than last time. No proof failed, was stale or took a second.
+So a root's median is now under the bare calls', which were themselves about 20 quicker than last time. No proof failed, was stale or took a second.
 
 ## B. A served pin
 
@@ -120,3 +124,73 @@ The usual load ran for 125 of those seconds, with the exchange asking for the pr
 | 5,000 checks a second, 30 s | 4,402 | **3,239** of 150,000 | 1,447/6,296 | 18/33 | 38/139 | 3.3; 1.1 and 2.8 | 15,900 and 10,400 |
 
 **5,000 was missed.** The server with 2.8 cores stolen made a third fewer reads than the other, and its threads waited for a core three times as long as they ran. So cores probably gave way before the disk. No answer was wrong, and no usual proof failed.
+
+## C. A million changes a second
+
+Batches had 500,000 distinct, uniform changes and were streamed, with etcd and six auditors. Four cosignatures were enough. The exchange also asked for 20,000 proofs a second.
+MinIO got a second pool of eight machines, and two thirds of each new disk was still free at the end. **The store's room did not end these runs.**
+
+### With default settings, for 20 s
+
+Roots took 52/135. Auditors replayed 340,000 to 530,000 changes a second on about one core, and received 28 to 45 MB/s. A cosigned proof took 11.8 s. That is the link's limit again, so **the runs below have send buffers of 32 MiB on relays.**
+
+### With larger buffers, for 335 s
+
+It was meant to last 780 s, and was stopped by hand. The leader was killed at 243 s. Roots and cosigned proofs are given as the median second's worst, and the worst of all.
+
+| Seconds | Close to root | Cosigned proof, s | Proofs failed; stale | Heap of a proof server; of a ledger node, GiB | What gave way |
+|---|--:|--:|--:|--:|---|
+| 0 to 60 | 61; 217 | 8; 12 | 26,820; 0 | 13.6; 14.2 | Blind auditors; proof servers' cores |
+| 60 to 120 | 64; 245 | 11; 15 | 0; 2,003 | 16.2; 15.1 | Two blind auditors' disks |
+| 120 to 180 | 71; 2,716 | 15; 24 | 59,662; 927,307 | 16.7; 15.5 | Proof servers' memory |
+| 180 to 240 | 1,538; 6,603 | 41; 62 | 447,200; all | 16.8; 16.0 | Ledger nodes' memory |
+| 240 to 335 | 37,700; 43,876 | 91; 122 | 936,698; all | 16.8; 16.1 | The leader was killed |
+
+1. **The heap outgrows its budget, and pushes the segments out of the page cache.** By `budget.rs` it has 13.5 GiB beside 14 GiB of segments. It grew for 150 s, which is a cycle of compaction, so a run of 40 s could not show it.
+   Past 16 GiB, a node took 9,000 to 19,000 major faults a second and replayed as few as 330,000 to 410,000 changes. Neither proof server came back under load. Three of five ledger nodes got there. What holds the extra 3 GiB was not found.
+2. **A blind auditor needs more than 24 GB of disk.** Its segments take 19.2, and its logs filled the rest. Two logged "no storage space", and fell over 50 s behind. One stayed within 8 s, as did both open ones until the kill. None was short of cores.
+3. **The kill stopped roots for 27 s.** Another node led within a tenth of a second, but two of the four that were left were 32 and 105 batches behind. The killed one was level in 61 s, having no restart cache.
+   It first fetched 37 batches that its own archive lacked, and why was not found.
+4. **`stored` trailed by 2 or 3 batches** on most nodes for 120 s, which is the target. The node with the most cores stolen learnt of it up to 33 s late. Later every node saw 10 s or more.
+5. **Packing kept the pace, about 100 s behind.** One small block took 83 s, across a change of leader. The next five took 29 to 37 s each, and one is due every 32. `keeper_behind_seconds` only counts how long the keeper has been busy, so it rose throughout.
+
+These are from 60 to 120 s, when ledger nodes and proof servers were level and had given up their restart caches. Each is the median machine's whole process.
+
+| Role | µs of CPU for a change | Target | Bytes written for a change | Cores stolen, median; most |
+|---|--:|--:|--:|--:|
+| Ledger node | 5.0 | 3 | 365 | 0.15; 1.7 |
+| Proof server, with its proofs | 5.5 | | 188 | 0.3; 0.5 |
+| Open auditor | 2.3 | 3.3 | 153 | 0.06; 0.06 |
+| Blind auditor | 2.8 | 2.5 | 207 | 0.1; 0.15 |
+| Relay | 0.44 | | 50 | 0.1; 0.2 |
+
+The target for bytes is 150. Ledger nodes wrote over twice [the 156 of the engine alone](written-bytes.md), and why was not measured.
+
+### With less memory to plan for, for 200 s
+
+To test the first cause, all ledger nodes and proof servers were killed, and started with `memory_mib = 28500`, which is 3.6 GiB less. Three ledger nodes were ready in 54 s. The load began 215 s after the kill.
+
+- **Ledger nodes held the rate.** Heaps stayed under 13.6 GiB, with under 30 major faults a second. The one with 1.8 cores stolen stayed within 4 batches, and another fell 15 behind and came back.
+  A change took 5.8 µs and 343 bytes. Roots took 177/600, since followers were slow to agree while they also packed and fed the proof servers.
+- **Proof servers never came back in time, so all 4,000,000 proofs failed.** One took 191 s to restore, mostly fetching and replaying a cycle of deltas, and then replayed 640,000 changes a second. It was level after 604 s, which was 190 s after the load had ended.
+  The other's restore was overtaken: it began again, and was not level after 614 s. Both lost their relay's connection three times while restoring. So the setting was not tested on a level proof server.
+- **The kernel killed both open auditors for lack of memory,** at 63 and 141 s, with 15.2 GiB of heap. They had default settings. One restarted in 92 s.
+  Blind auditors replayed 960,000 to 997,000 changes a second, and stayed up to 13 s behind. All six were level with the right root at the end.
+- **Packing was level 66 s after the load.** Small blocks took 41 to 52 s each beside a medium block, and ended up to 100 s late. The medium block had about 340 million changes, and was done 433 s after its last source.
+
+## Next, in order
+
+1. Keep a node's heap inside its budget in a flood, on auditors first, since they are killed. Shorten the cycle by the memory that is really in use, and not by the plan.
+2. Let a proof server restart in a flood. Without caches it needs a cycle of deltas from others, and cannot catch up. This is the price of [giving caches up](written-bytes.md).
+3. Raise `tcp_wmem` on relays in the package. Size a blind auditor's disk for a flood at over 24 GB.
+4. Find why an auditor now waits up to a second for its relay. The last cosignature's p99 rose by half.
+5. Run 5,000 checks at a pin on machines with their own cores, and room on their disks.
+
+## Method
+
+A and B used 52 virtual AMD EPYC machines with 234 cores, and C used 35. In all it took **143 core-hours** and 44 minutes. The programs were release builds with no patch. The tables are from `bench cluster --table`, and from each machine's counters.
+
+The exchange, two users' machines, ledger nodes and proof servers had 8 cores and 32 GiB. Auditors and MinIO's first four machines had 4 and 16, and the others 2 cores. Each had 24 GB of disk.
+Ledger nodes kept their deltas, and proof servers their last batches, on another 8 GB. Traffic crossed tunnels that use the machines' own cores. Auditors were 100 ms away.
+
+**Not run:** `3f7db251` in turn on these machines; the outages; MinIO without proofs; any rate between the usual one and a million, so the highest that lasts is not known; 30 minutes.
