@@ -9,12 +9,14 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_admin::addresses::{address, is_stopped_here, listen_address, parse_address};
 use rootbook_admin::config::Config;
+use rootbook_admin::invitation::Token;
 use rootbook_admin::store::uses_store;
 use rootbook_raft::LogSummary;
 use rootbook_rpc::{Member, Peer, Role, Route};
 
 use super::changes::ANSWER_PATIENCE;
-use crate::Control;
+use crate::founding::placement::Placement;
+use crate::{Control, folder};
 
 /// The ledger nodes as they are before one of them moves.
 pub(super) struct Moving<'a> {
@@ -70,11 +72,14 @@ impl Control {
 
     /// Gives a ledger node, worker or relay a new address and a new key. The old machine is then
     /// shut out, so that one voter can never be in two places.
-    pub async fn move_node(&self, name: &str, to: &str) -> Result<()> {
+    ///
+    /// If the node's folder is not here, it gives the token from which the new machine makes one.
+    pub async fn move_node(&self, name: &str, to: &str) -> Result<Option<Token>> {
         let _alone = self.begin_checked_change()?;
         self.require_signer()?;
         let (host, port) = parse_address(to)?;
-        let mut members = self.roster()?.members().to_vec();
+        let old = self.roster()?;
+        let mut members = old.members().to_vec();
         let address = Some(address(host, port));
         if let Some(other) = members.iter().find(|one| one.address == address && one.name != name) {
             bail!("{to} is the address of {}", other.name);
@@ -84,26 +89,54 @@ impl Control {
             .filter(|member| matches!(member.role, Role::Ledger | Role::Worker | Role::Relay));
         let member =
             member.with_context(|| format!("{name} is not a ledger node, a worker or a relay"))?;
-        let key = self.platform().new_key();
-        (member.key, member.address) = (key.public(), address);
-
-        let folder = self.folder(name);
-        ensure!(
-            folder.has(crate::folder::CONFIG)?,
-            "{name}'s folder is not here: add another node with `add --invite`, and remove {name}"
-        );
-        let has_store = uses_store(member.role);
-        if has_store {
+        if uses_store(member.role) {
             self.require_store_in_reach_of(host)?;
         }
+        if self.folder(name).has(folder::CONFIG)? {
+            member.key = self.rewrite_folder(member, host, port)?;
+            member.address = address;
+            return self.publish(&old.with_members(members)?, &self.trust()?).await.map(|()| None);
+        }
+
+        let others = old.with_role(Role::Ledger).filter(|it| it.name != name);
+        let others = Vec::from_iter(others.cloned());
+        ensure!(
+            !others.is_empty(),
+            "{name}'s folder is not here, and no other ledger node could give its new machine the \
+             keys: copy the folder here, or add a ledger node first"
+        );
+        let share = self.share_of_new_node(host)?;
+        let placement = Placement {
+            name: name.to_owned(),
+            role: member.role,
+            host: host.to_owned(),
+            port: Some(port),
+            public_port: None,
+            behind_proxy: false,
+            part: member.part.clone(),
+            share,
+            memory_share: share,
+        };
+        let (moved, invited) = self.invitation(&placement)?;
+        *member = moved;
+        self.publish(&old.with_members(members)?, &self.trust()?).await?;
+        self.token(name, others, Some(invited)).map(Some)
+    }
+
+    /// Gives its new key.
+    fn rewrite_folder(&self, member: &Member, host: &str, port: u16) -> Result<[u8; 32]> {
+        let folder = self.folder(&member.name);
         if member.role == Role::Ledger {
             self.hand_signing_keys_to(&folder)?;
         }
         let mut config = Config::read(&folder)?;
-        config.store = has_store.then(|| self.store_section()).transpose()?;
-        (config.host, config.listen) = (host.to_owned(), Some(listen_address(host, port)));
-        folder.write_credentials(&self.authority()?.issue(name, &[host.to_owned()], &key)?)?;
+        config.store = uses_store(member.role).then(|| self.store_section()).transpose()?;
+        config.host = host.to_owned();
+        config.listen = Some(listen_address(host, port));
+        let key = self.platform().new_key();
+        let credentials = self.authority()?.issue(&member.name, &[host.to_owned()], &key)?;
+        folder.write_credentials(&credentials)?;
         config.write(&folder)?;
-        self.publish(&self.roster()?.with_members(members)?, &self.trust()?).await
+        Ok(key.public())
     }
 }

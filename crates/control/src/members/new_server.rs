@@ -9,6 +9,7 @@ use rootbook_admin::config::Config;
 use rootbook_admin::identity::add_member;
 use rootbook_admin::invitation::{InvitedServer, Pass, Token};
 use rootbook_admin::own_keys::public_port_key;
+use rootbook_admin::store::uses_store;
 use rootbook_io::reached;
 use rootbook_protocol::{Digest, SigningKey, SliceRange};
 use rootbook_rpc::{Member, Part, Role, Roster};
@@ -48,31 +49,8 @@ impl Control {
         let old = self.roster()?;
         let placement = self.place_server(server, &old)?;
         require_room(&old, &placement).context("if that one's token is lost, remove it first")?;
-        let mut pass = Pass {
-            random: Digest(self.platform().random()),
-            until_ms: self.platform().clock().unix_ms() + INVITATION_MS,
-            anchor: self.store_section()?.anchor_id().nonce,
-            endorsements: Vec::new(),
-        };
-        let key = pass.first_key(&self.secret()?);
-        if server.role == Role::Ledger {
-            let endorse = |signing: &SigningKey| signing.sign(&Pass::to_endorse(&key));
-            pass.endorsements = self.endorsing_keys()?.iter().map(endorse).collect();
-        }
-        let new = placement.member(&key);
-        let config = Config {
-            store: Some(self.store_section()?),
-            ..placement.config(None, self.max_rows()?)
-        };
-        let has_https = server.role == Role::Prover && placement.needs_public_tls();
-        let for_users = has_https.then(|| self.credentials_for(&new, &public_port_key(&key)));
-        let invited = InvitedServer {
-            pass,
-            config: toml::to_string(&config)?,
-            certificate: self.credentials_for(&new, &key)?.certificate_pem,
-            public_certificate: for_users.transpose()?.map(|issued| issued.certificate_pem),
-        };
-        if has_https {
+        let (new, invited) = self.invitation(&placement)?;
+        if invited.public_certificate.is_some() {
             self.vouch_for_public_ports(&old)?;
         }
         let mut members = old.members().to_vec();
@@ -82,12 +60,43 @@ impl Control {
         self.token(&placement.name, ledger_nodes, Some(invited))
     }
 
+    /// The server as it is to be listed, and what its token carries.
+    pub(super) fn invitation(&self, placement: &Placement) -> Result<(Member, InvitedServer)> {
+        let role = placement.role;
+        let section = self.store_section()?;
+        let mut pass = Pass {
+            random: Digest(self.platform().random()),
+            until_ms: self.platform().clock().unix_ms() + INVITATION_MS,
+            anchor: section.anchor_id().nonce,
+            endorsements: Vec::new(),
+        };
+        let key = pass.first_key(&self.secret()?);
+        if role == Role::Ledger {
+            let endorse = |signing: &SigningKey| signing.sign(&Pass::to_endorse(&key));
+            pass.endorsements = self.endorsing_keys()?.iter().map(endorse).collect();
+        }
+        let new = placement.member(&key);
+        let config = Config {
+            store: uses_store(role).then_some(section),
+            ..placement.config(None, self.max_rows()?)
+        };
+        let has_https = role == Role::Prover && placement.needs_public_tls();
+        let for_users = has_https.then(|| self.credentials_for(&new, &public_port_key(&key)));
+        let invited = InvitedServer {
+            pass,
+            config: toml::to_string(&config)?,
+            certificate: self.credentials_for(&new, &key)?.certificate_pem,
+            public_certificate: for_users.transpose()?.map(|issued| issued.certificate_pem),
+        };
+        Ok((new, invited))
+    }
+
     /// For an auditor that is enrolled. It holds no secret.
     pub fn auditors_token(&self, name: &str) -> Result<Token> {
         self.token(name, self.roster()?.feed_servers().take(5).cloned().collect(), None)
     }
 
-    fn token(
+    pub(super) fn token(
         &self,
         name: &str,
         servers: Vec<Member>,
@@ -194,7 +203,7 @@ impl Control {
     }
 
     /// An equal part of a machine that other nodes are on already.
-    fn share_of_new_node(&self, host: &str) -> Result<f64> {
+    pub(super) fn share_of_new_node(&self, host: &str) -> Result<f64> {
         let is_neighbour = |name: &&String| self.host_of(name).is_ok_and(|other| other == host);
         Ok(1.0 / (1 + self.nodes()?.iter().filter(is_neighbour).count()) as f64)
     }

@@ -19,7 +19,7 @@ pub struct Join {
     /// The node's folder. It must be missing or empty, or for an auditor be that of `auditor keygen`
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// What `add --invite` or `auditor enrol --invite` printed
+    /// What `add --invite`, `auditor enrol --invite` or `move` printed
     #[arg(long, value_name = "TEXT", env = "ROOTBOOK_TOKEN", hide_env_values = true)]
     token: String,
 }
@@ -50,10 +50,15 @@ pub(super) async fn invite(
     let add = async |it: &Control| site.place(it, server.at, it.invite(server)).await;
     let token = cluster.change(add).await?;
     let name = &token.name;
-    let text = format!(
-        "Added {name}. Keep this token secret until it is used. On its machine, run:\n  \
+    let text = format!("Added {name}. {}", how_to_join(&token));
+    output.print(json!({ "name": name, "token": token.to_string() }), text)
+}
+
+pub(super) fn how_to_join(token: &Token) -> String {
+    let name = &token.name;
+    format!(
+        "Keep this token secret until it is used. On its machine, run:\n  \
          rootbook join {name} --token {token}\n  rootbook node {name}\n\
          Once it runs, `rootbook certificates renew {name}` has it make a key of its own."
-    );
-    output.print(json!({ "name": name, "token": token.to_string() }), text)
+    )
 }

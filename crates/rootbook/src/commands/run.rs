@@ -13,6 +13,7 @@ use rootbook_node::{Supervisor, stop_signal};
 use rootbook_rpc::Role;
 use serde_json::json;
 
+use super::join::how_to_join;
 use super::{ClusterFlag, SiteFlag};
 use crate::allocator;
 use crate::logging::LogFlag;
@@ -147,9 +148,17 @@ impl Move {
             Some(_) if *gone => bail!("--gone is for ledger nodes"),
             _ => Needs::AnchorOnceStarted,
         };
-        cluster
+        let token = cluster
             .change_if(needs, async |it| site.place(it, to, it.move_node(name, to)).await)
             .await?;
+        if let Some(token) = token {
+            let text = format!(
+                "{name} is now at {to}. The old node stops once it is told. Wipe what is left of it.\n{}",
+                how_to_join(&token)
+            );
+            let token = token.to_string();
+            return output.print(json!({ "name": name, "address": to, "token": token }), text);
+        }
         let text = format!(
             "{name} is now at {to}, with a new key.\nCopy {} there, with or without its data/, \
              and start it. The old node stops once it is told. Wipe what is left of it.",
