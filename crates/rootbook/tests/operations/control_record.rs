@@ -54,3 +54,19 @@ async fn a_record_reaches_far_nodes_the_log_and_the_store_and_outlasts_a_restore
         assert_eq!(held.records().get(record.number()).as_ref(), Some(&record));
     }
 }
+
+/// It once listed the records before the damaged one, and exited 0.
+#[test]
+fn the_log_is_not_cut_short_by_a_damaged_record() {
+    let site = Site::running(&format!("{SMALL} --ledgers 1"));
+    let shell = &site.shell;
+    for verb in ["remove", "add"] {
+        shell.run(&format!("desk {verb} -c c")).succeeds();
+    }
+    let file = "c/exchange/control-1.json";
+    shell.write(file, shell.read(file).replacen("ledger-1", "ledger-3", 1));
+    shell.run("control log -c c").fails_with("control-1.json is missing or damaged");
+    site.copy("c/relay-1/control-1.json", file);
+    let log = shell.run("control log -c c --json").json(0);
+    assert_eq!(log["records"].as_array().unwrap().len(), 3);
+}

@@ -223,6 +223,8 @@ fn an_old_backup_and_the_files_since_refill_a_lost_store() {
     stream(&site, 2..=1721);
     site.wait_until_level();
     wipe(&site, &servers);
+    // The auditor keeps every delta until it has heard that the store has packed it.
+    site.lose_last_batches();
     // Only the anchor is left, as when it has a bucket of its own.
     for folder in ["recent", "kept", "forever"] {
         fs::remove_dir_all(shell.path(&format!("c/store/{folder}"))).unwrap();

@@ -1,13 +1,16 @@
 //! Every routine job is one command, with each node's folder out of the operator's reach.
 
 use std::fs;
+use std::process::Command;
 
+use rootbook_admin::invitation::Token;
 use rootbook_objects::S3Server;
+use rootbook_protocol::Digest;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::shell::{Shell, eventually, own_ports};
-use crate::site::{LEDGERS, SMALL, Site};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 const FLAGS: &str = "--provers 1 --relays 1 --auditors 2 --slice-bits 2 --compute-threads 2";
 
@@ -111,7 +114,7 @@ fn a_token_works_once_and_a_ledger_nodes_needs_the_signing_key() {
     assert!(!shell.path("other").exists());
 
     let (_, token) = invite(shell, "ledger");
-    let mut unsigned: rootbook_admin::invitation::Token = token.parse().unwrap();
+    let mut unsigned: Token = token.parse().unwrap();
     unsigned.server.as_mut().unwrap().pass.endorsements.clear();
     shell.run(&format!("join other --token {unsigned}")).fails_with("no signing key in force");
     site.rename("c/offline", "safe");
@@ -176,4 +179,46 @@ fn a_used_token_does_not_work_again_under_a_new_anchor() {
     shell.run("anchor found -c c").succeeds();
     LEDGERS.iter().for_each(|name| site.start(name));
     shell.run(&format!("join second --token {token}")).fails_with("has expired");
+}
+
+/// `move` once needed the node's folder, which the operator of one that has joined never had.
+#[test]
+fn a_node_whose_folder_is_not_here_is_moved_by_a_token() {
+    let site = running_out_of_reach(Shell::with_cluster(&format!("{SMALL} --ledger-ranges 2")));
+    let shell = &site.shell;
+    site.pay(2);
+    for name in ["ledger-2", "relay-1", "ledger-3-worker-1"] {
+        let line = format!("move -c c {name} --to 127.0.0.1:{} --json", own_ports());
+        let token = text(&shell.run(&line).json(0)["token"]);
+        assert_eq!(site.wait_for_exit(name), Some(1));
+        fs::remove_dir_all(shell.path(&format!("machines/{name}"))).unwrap();
+        join_and_start(&site, (name.into(), token));
+        assert!(!shell.path(&format!("c/{name}")).exists());
+        site.wait_until_level();
+    }
+    site.stop("ledger-1", Signal::KILL);
+    site.assert_sound();
+}
+
+/// A repeat was once refused as a thief's, since it had drawn another claim.
+#[test]
+fn a_join_that_is_killed_once_its_token_is_noted_can_be_repeated() {
+    let site = running_out_of_reach(Shell::with_cluster(SMALL));
+    let shell = &site.shell;
+    let (name, token) = invite(shell, "relay");
+    // Its server notes the token, and then has no records to give, so `join` goes on asking.
+    let mut stalling: Token = token.parse().unwrap();
+    stalling.record = Digest::ZERO;
+    let mut join = Command::new(THIS_BUILD);
+    join.arg("join").arg(shell.path("machines").join(&name)).arg("--token");
+    let mut first = join.arg(stalling.to_string()).spawn().unwrap();
+    eventually("the token is noted", || shell.path("c/store/joined").exists());
+    eventually("and its note is whole", || {
+        shell.list("c/store/joined").iter().any(|name| name.len() == 64)
+    });
+    first.kill().unwrap();
+    assert!(!first.wait().unwrap().success());
+
+    shell.run(&format!("join other --token {token}")).fails_with("has been used");
+    join_and_start(&site, (name, token));
 }

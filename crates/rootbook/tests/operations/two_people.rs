@@ -6,12 +6,22 @@ use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Route, StatusCode};
 use serde_json::json;
 
+use crate::rosters::copy_without_nodes;
 use crate::shell::Ran;
-use crate::site::Site;
+use crate::site::{SMALL, Site};
 
 fn run_as(site: &mut Site, person: &str, line: &str) -> Ran {
     site.shell.set_variables(vec![("ROOTBOOK_SIGNER".into(), person.into())]);
     site.shell.run(&format!("{line} -c c"))
+}
+
+fn require_two(site: &mut Site) {
+    for name in ["ann", "bo"] {
+        let key = site.shell.run(&format!("control keygen {name} --json")).json(0)["key"].clone();
+        let add = format!("control signers --add {name}={}", key.as_str().unwrap());
+        run_as(site, "", &add).succeeds();
+    }
+    run_as(site, "", "control signers --need 2").succeeds();
 }
 
 /// Gives the proposal's file.
@@ -27,12 +37,7 @@ async fn weakening_takes_two_and_revoking_one() {
         Site::running("--provers 1 --relays 1 --auditors 3 --slice-bits 2 --compute-threads 2");
     site.pay(2);
     site.wait_until_stored();
-    for name in ["ann", "bo"] {
-        let key = site.shell.run(&format!("control keygen {name} --json")).json(0)["key"].clone();
-        let add = format!("control signers --add {name}={}", key.as_str().unwrap());
-        run_as(&mut site, "", &add).succeeds();
-    }
-    run_as(&mut site, "", "control signers --need 2").succeeds();
+    require_two(&mut site);
     run_as(&mut site, "", "desk remove").fails_with("ROOTBOOK_SIGNER");
     run_as(&mut site, "ann", "pin --batch 1").succeeds();
 
@@ -73,4 +78,20 @@ async fn weakening_takes_two_and_revoking_one() {
     assert_eq!(cluster.trust().unwrap().demand(), demanded);
     run_as(&mut site, "bo", &format!("control sign {proposal}")).succeeds();
     assert_eq!(site.shell.read("c/prover-1/trust.json"), site.shell.read("lower.json"));
+}
+
+/// A copy from before the signers once pinned with no record, which left the order to unpin the newest.
+#[test]
+fn an_order_to_unpin_cannot_be_used_again_after_a_pin_from_an_old_copy() {
+    let mut site = Site::running(&format!("{SMALL} --ledgers 1"));
+    site.pay(1);
+    site.wait_until_stored();
+    copy_without_nodes(&site);
+    require_two(&mut site);
+    run_as(&mut site, "bo", "pin --batch 1").succeeds();
+    let proposal = propose(&mut site, "unpin --batch 1");
+    run_as(&mut site, "bo", &format!("control sign {proposal}")).succeeds();
+    site.shell.run("pin -c copy --batch 1").succeeds();
+    run_as(&mut site, "ann", "unpin --batch 1").fails_with("takes a second person");
+    assert_eq!(site.shell.run("pins -c c --json").json(0)["pins"][0]["batch"], 1);
 }
