@@ -196,7 +196,9 @@ fn a_node_whose_folder_is_not_here_is_moved_by_a_token() {
         assert!(!shell.path(&format!("c/{name}")).exists());
         site.wait_until_level();
     }
-    site.stop("ledger-1", Signal::KILL);
+    for name in ["ledger-1", "ledger-1-worker-1", "ledger-1-worker-2"] {
+        site.stop(name, Signal::KILL);
+    }
     site.assert_sound();
 }
 
