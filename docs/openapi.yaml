@@ -22,7 +22,7 @@ tags:
   - name: ledger
     description: On each ledger node's port, over TLS 1.3 with a client certificate.
   - name: proofs
-    description: On each proof server's public port. It needs no credentials, and any web page may call it.
+    description: On each proof server's public port. Any web page may call it. Where links expire, a call with tags needs a token in its body.
   - name: operating
     description: For monitoring.
 servers:
@@ -507,6 +507,8 @@ paths:
               schema: {$ref: "#/components/schemas/AttestedAnswer"}
             application/octet-stream: {}
         "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/ExpiredLink"}
+        "403": {$ref: "#/components/responses/OtherEntries"}
         "404": {$ref: "#/components/responses/NotYet"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "410": {$ref: "#/components/responses/TooOld"}
@@ -536,6 +538,8 @@ paths:
               schema: {$ref: "#/components/schemas/ProofAnswer"}
             application/octet-stream: {}
         "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/ExpiredLink"}
+        "403": {$ref: "#/components/responses/OtherEntries"}
         "404": {$ref: "#/components/responses/NotYet"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "410": {$ref: "#/components/responses/TooOld"}
@@ -625,9 +629,46 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Changes"}
         "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/ExpiredLink"}
+        "403": {$ref: "#/components/responses/OtherEntries"}
         "404": {$ref: "#/components/responses/NotYet"}
         "408": {$ref: "#/components/responses/TooSlow"}
         "410": {$ref: "#/components/responses/TooOld"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/AskAnother"}
+
+  /v1/tokens:
+    post:
+      operationId: getToken
+      tags: [proofs]
+      summary: A token for other assets of the same account
+      description: |
+        Call it after a 403. The new token expires when the one that is shown does. The server asks a ledger node, so it
+        answers 503 while it reaches none. While links last for ever, it gives the same token back.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [token, assets]
+              additionalProperties: false
+              properties:
+                token: {$ref: "#/components/schemas/Token"}
+                assets: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+      responses:
+        "200":
+          description: It covers just those assets.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token]
+                properties:
+                  token: {$ref: "#/components/schemas/Token"}
+        "400": {$ref: "#/components/responses/Malformed"}
+        "401": {$ref: "#/components/responses/ExpiredLink"}
+        "408": {$ref: "#/components/responses/TooSlow"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/AskAnother"}
 
@@ -768,6 +809,12 @@ components:
           schema: {$ref: "#/components/schemas/Answer"}
     Malformed:
       description: The request is faulty as it arrived. From a submit, also a head or table that fails its checksum, or a ticket that was never issued. Bytes can be damaged on the way, so send a submit again, and mend it if this lasts.
+      content: *refusal
+    ExpiredLink:
+      description: Links expire here, and the token is missing, false or too old. The user must get a new link from the exchange.
+      content: *refusal
+    OtherEntries:
+      description: The token does not cover every tag. `/v1/tokens` gives one for other assets of its account.
       content: *refusal
     NotTheAdmin:
       description: The caller's certificate is not the administrator's.
@@ -1029,6 +1076,10 @@ components:
               time_ms: {$ref: "#/components/schemas/Time"}
               root: {$ref: "#/components/schemas/Bytes32"}
               until_ms: {$ref: "#/components/schemas/Time", description: The earliest time at which it may go.}
+    Token:
+      type: string
+      pattern: "^52425701([0-9a-fA-F]{2})+$"
+      description: A link's `token`. In a binary request, its bytes follow the tags. It is ignored while links last for ever.
     ProofRequest:
       type: object
       required: [tags]
@@ -1036,6 +1087,7 @@ components:
       properties:
         tags: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Bytes32"}}
         batch: {type: [integer, "null"], minimum: 0, description: "Any batch that is kept. Left out, the newest."}
+        token: {$ref: "#/components/schemas/Token"}
     ProofAnswer:
       type: object
       required: [batch, root, stale, balances, proof]
@@ -1080,6 +1132,7 @@ components:
       required: [tags]
       properties:
         tags: {type: array, minItems: 1, uniqueItems: true, items: {$ref: "#/components/schemas/Bytes32"}}
+        token: {$ref: "#/components/schemas/Token"}
         from_ms: {$ref: "#/components/schemas/Time"}
         from_batch: {$ref: "#/components/schemas/BatchNumber"}
         to_ms: {$ref: "#/components/schemas/Time"}

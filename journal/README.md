@@ -91,6 +91,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Statements of an account](statements.md)
 - [Statements for every account](statements-for-all.md)
 - [Evidence that outlasts keys](lasting-evidence.md)
+- [Links that expire](expiring-links.md)
 - [The support desk](support-desk.md)
 - [Past proofs on the public port](past-proofs-in-public.md)
 - [An auditor's own history](own-history.md)

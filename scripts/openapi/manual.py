@@ -107,3 +107,16 @@ def credential(ledger: bytes, secret: bytes, key: Ed25519PrivateKey, account: st
     key_id = sha256(key.public_key().public_bytes_raw()).digest()[:8]
     signed = b"RBK\x01" + ledger + sha256(proof_key).digest() + key_id + sized(account)
     return b"RBU\x01" + proof_key + signed + key.sign(signed)
+
+
+def token(ledger: bytes, secret: bytes, issued_ms: int, account: str, tags: list[bytes]) -> bytes:
+    """As `docs/spec.md` says."""
+    time, name = issued_ms.to_bytes(8), account.encode()
+    day = (issued_ms // 86_400_000).to_bytes(8)
+    day_key = hmac.digest(secret, b"\xff\x03" + ledger + day, "sha256")
+    seal = hmac.digest(secret, b"\xff\x04" + ledger + time + name, "sha256")[:16]
+    mask = [hmac.digest(secret, b"\xff\x05" + seal + bytes([n]), "sha256") for n in range(4)]
+    hidden = int.from_bytes(name.ljust(128, b"\xff")) ^ int.from_bytes(b"".join(mask))
+    first, *marks = (hmac.digest(day_key, time + x, "sha256")[:10] for x in [seal, *tags])
+    front = b"RBW\x01" + time + seal + hidden.to_bytes(128) + first
+    return front + len(marks).to_bytes(2) + b"".join(marks)

@@ -105,6 +105,7 @@ impl Control {
         }
         if self.folder(ISSUER).is_there()? {
             self.folder(ISSUER).write_trust(&record.trust)?;
+            self.folder(ISSUER).note_links_expire(record.links_last_ms.is_some())?;
         }
         self.update_earlier_trust(&record.trust)?;
         self.top().write_trust(&published(record)?)

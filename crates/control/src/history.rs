@@ -66,6 +66,10 @@ fn differences(before: &SignedRecord, after: &SignedRecord) -> Vec<String> {
         let people = if new.needs_two { "two people" } else { "one person" };
         what.push(format!("has a weakening need {people}"));
     }
+    if old.links_last_ms != new.links_last_ms {
+        let time = new.links_last_ms.map(|ms| format!("{} seconds", ms as f64 / 1000.0));
+        what.push(format!("has links last for {}", time.as_deref().unwrap_or("ever")));
+    }
     if before.rules() != after.rules() {
         what.push("changes the limits on batches".into());
     }

@@ -11,6 +11,7 @@ mod history;
 mod joining;
 mod keys;
 mod limits;
+mod links;
 mod max_rows;
 mod members;
 mod policy;

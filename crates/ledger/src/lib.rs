@@ -34,6 +34,7 @@ mod split;
 mod status;
 mod storing;
 mod succession;
+mod tokens;
 
 pub use anchor::lease::LEASE;
 pub use anchor::{Anchor, AnchorError};

@@ -173,6 +173,8 @@ impl Routes {
             Route::Blinder => serve_blinder(node, first, second),
             Route::Mandate => delegates::mandate(node, &caller, &request),
             Route::Credentials => delegates::credentials(node, request).await,
+            Route::LinkKeys => Ok(crate::tokens::day_keys(node)),
+            Route::Token => crate::tokens::for_assets(node, request).await,
             Route::Seal => seal::answer(node, caller.role, &request).await,
             _ => {
                 if rollback::is_witness(caller.role, &method) && method == Method::GET {

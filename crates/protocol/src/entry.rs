@@ -170,7 +170,7 @@ impl Secret {
         Digest(self.hmac(&[&[0xFF, 0x02], &ledger.0, &id.to_be_bytes(), &rows.0]))
     }
 
-    fn hmac(&self, parts: &[&[u8]]) -> [u8; 32] {
+    pub(crate) fn hmac(&self, parts: &[&[u8]]) -> [u8; 32] {
         let keyed = Hmac::<Sha256>::new_from_slice(&self.0).expect("HMAC takes any key length");
         parts.iter().fold(keyed, Mac::chain_update).finalize().into_bytes().into()
     }

@@ -13,6 +13,7 @@
 //! | What an auditor replays | `assets`, `delta`, `totals`, `published`, `frame` |
 //! | What it shows when the ledger is wrong | `witness`, `dispute`, `evidence` |
 //! | What the exchange shows the public | `liabilities` |
+//! | Who may ask, where links expire | `token` |
 #![forbid(unsafe_code)]
 
 mod account_statement;
@@ -44,6 +45,7 @@ mod receipt;
 mod requirement;
 mod slicing;
 mod strict;
+mod token;
 mod totals;
 mod tree;
 mod trust;
@@ -81,6 +83,7 @@ pub use receipt::{Receipt, ReceiptError, Statement};
 pub use requirement::Requirement;
 pub use slicing::{SliceRange, Slicing};
 pub use strict::Strict;
+pub use token::{DayKey, Token, TokenAnswer, TokenRequest, UserRequest};
 pub use totals::{Total, Totals};
 pub use tree::{Hash, Leaf, Path, Root, Subtree, ValueHash};
 pub use trust::{Attested, Trust, Trusted};

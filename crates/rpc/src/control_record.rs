@@ -40,6 +40,11 @@ pub struct ControlRecord {
     /// What its authors are about to do to the history. No later record repeats it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<HistoryOrder>,
+    /// How long proof servers honour a link, if not for ever. With it a leaked link ends. It is off by
+    /// default, since released clients send no token, and since the exchange then learns who checks.
+    /// Turn it on once users get their links at each sign-in. See `journal/expiring-links.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub links_last_ms: Option<u64>,
     /// Who may sign the next record.
     pub signers: Vec<Signer>,
     /// Whether a [`Weakening`] needs two of them.

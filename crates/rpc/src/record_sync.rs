@@ -2,6 +2,8 @@
 //!
 //! Nothing is judged here. Whoever keeps the member's folder checks and saves them.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -41,6 +43,8 @@ impl<Q, A> Counter<Q, A> {
 #[derive(Default)]
 pub struct RecordSync {
     newest: watch::Sender<Option<SignedRecord>>,
+    /// The newest's, or 0. Every proof reads it, and so takes no lock.
+    links_last_ms: AtomicU64,
     /// For a page of records, from a number on.
     pub pages: Counter<u64, Vec<SignedRecord>>,
     /// Answered once those that follow the newest are saved, with the number that is due next.
@@ -61,7 +65,14 @@ impl RecordSync {
     }
 
     pub fn show(&self, newest: Option<SignedRecord>) {
+        let last_ms = newest.as_ref().and_then(|newest| newest.record().links_last_ms);
+        self.links_last_ms.store(last_ms.map_or(0, |ms| ms.max(1)), Ordering::Release);
         self.newest.send_if_modified(|shown| std::mem::replace(shown, newest) != *shown);
+    }
+
+    /// `None` while links last for ever.
+    pub fn links_last_ms(&self) -> Option<u64> {
+        Some(self.links_last_ms.load(Ordering::Acquire)).filter(|&ms| ms > 0)
     }
 
     /// The number of the first record that this member lacks.

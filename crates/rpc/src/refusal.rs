@@ -1,6 +1,7 @@
 //! A server's "no": a status, and a body of `{"error": "..."}`.
 
 use http::StatusCode;
+use http::header::WWW_AUTHENTICATE;
 use serde::{Deserialize, Serialize};
 
 use crate::{Response, reply};
@@ -29,6 +30,11 @@ impl Refusal {
     /// 400: the same request will never work.
     pub fn bad_request(message: impl ToString) -> Self {
         Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    /// 401: the token or password is missing, false or expired.
+    pub fn unauthorized(message: impl ToString) -> Self {
+        Self::new(StatusCode::UNAUTHORIZED, message)
     }
 
     /// 403: not for this caller.
@@ -62,7 +68,11 @@ impl Refusal {
     }
 
     pub fn into_response(self) -> Response {
-        reply::with_status(self.status, reply::json(&ErrorBody { error: self.message }))
+        // HTTP demands it of a 401. A browser asks its user nothing for this scheme.
+        let challenge =
+            (self.status == StatusCode::UNAUTHORIZED).then_some((WWW_AUTHENTICATE, "Bearer"));
+        let response = reply::json(&ErrorBody { error: self.message });
+        reply::with_status(self.status, reply::with_headers(challenge, response))
     }
 
     /// The whole HTTP response, for a connection that is turned away unparsed.

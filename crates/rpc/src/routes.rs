@@ -98,6 +98,10 @@ routes! {
     Mandate: GET "/v1/mandate" => PROVER | DESK_KEY;
     /// Some accounts' proof keys, with their certificates
     Credentials: POST "/v1/credentials" => DESK_KEY;
+    /// The keys that check links' tokens, up to a week ahead
+    LinkKeys: GET "/v1/link-keys" => PROVER;
+    /// A token for other assets of the same account
+    Token: POST "/v1/tokens" => PROVER;
 
     /// A ticket to submit with, from the leader
     Ticket: POST "/v1/ticket" => EXCHANGE | ADMIN_KEY;

@@ -12,10 +12,13 @@ use parking_lot::RwLock;
 use rootbook_checker::spec::{self, Header, Position, Query};
 use rootbook_checker::trust::{self, Cosigner};
 use rootbook_client::prove::{FetchError, ProofServer};
+use rootbook_io::{Clock, SystemClock};
 use rootbook_protocol::{Amount, Attested, BatchNumber, Cosignature, Encoded, ProofRequest};
-use rootbook_protocol::{Root, SignedHeader, Tag, Trust};
+use rootbook_protocol::{Root, Secret, SignedHeader, Tag, Token, Trust};
 use rootbook_workload::{BalanceModel, Slot};
 use tokio::sync::OnceCell;
+
+use crate::naming::Entry;
 
 pub struct Oracle {
     pub model: BalanceModel,
@@ -23,6 +26,8 @@ pub struct Oracle {
     /// The same trust file, as the checker reads it.
     rules: trust::Trust,
     secret: [u8; 32],
+    /// Each request then gets a new token, as each user would.
+    pub links_expire: bool,
     /// Whether no batch can be published that the model lacks.
     knows_every_batch: bool,
     batches: RwLock<BTreeMap<BatchNumber, Arc<Seen>>>,
@@ -61,11 +66,14 @@ pub struct Asked<'a> {
     batch: Option<BatchNumber>,
     slots: &'a [Slot],
     query: Query,
+    token: Option<Token>,
 }
 
 impl Asked<'_> {
     pub fn request(&self) -> Vec<u8> {
-        self.query.encode(self.batch.map(u64::from))
+        let mut request = self.query.encode(self.batch.map(u64::from));
+        self.token.iter().for_each(|token| token.write(&mut request));
+        request
     }
 }
 
@@ -81,7 +89,7 @@ impl Oracle {
         let json = serde_json::to_string(&trust).expect("a trust file is JSON");
         let rules = trust::Trust::parse(&json).expect("the checker reads every valid trust file");
         let (secret, batches) = (model.books().secret(), RwLock::default());
-        Self { secret, model, trust, rules, knows_every_batch: true, batches }
+        Self { secret, model, trust, rules, links_expire: false, knows_every_batch: true, batches }
     }
 
     /// For batches that somebody else submits, who may get ahead of the model.
@@ -98,12 +106,22 @@ impl Oracle {
     ) -> Result<Checked, Failure> {
         let asked = self.ask(batch, slots);
         let tags = asked.query.0.iter().map(|&(tag, _)| Tag(tag)).collect();
-        let answer = server.fetch(&ProofRequest { batch, tags }).await?;
+        let showing = asked.token.clone().map(|token| server.clone().with_token(token));
+        let answer =
+            showing.as_ref().unwrap_or(server).fetch(&ProofRequest { batch, tags }).await?;
         self.check(server, &asked, &answer.encode()).await
     }
 
     pub fn ask<'a>(&self, batch: Option<BatchNumber>, slots: &'a [Slot]) -> Asked<'a> {
-        Asked { batch, slots, query: Query::new(self.model.books(), &self.secret, slots) }
+        let books = self.model.books();
+        let query = Query::new(books, &self.secret, slots);
+        let token = slots.first().filter(|_| self.links_expire).map(|&slot| {
+            let account = Entry::of(books, slot).account;
+            let tags = query.0.iter().map(|&(tag, _)| Tag(tag));
+            let now_ms = SystemClock.unix_ms();
+            Token::issue_for_tags(&Secret(self.secret), &self.trust.ledger, now_ms, &account, tags)
+        });
+        Asked { batch, slots, query, token }
     }
 
     /// `server` is asked for the signed header, unless that has been seen.

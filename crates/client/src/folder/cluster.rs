@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::fence_notes::FenceNotes;
 use super::member::{self, EXCHANGE, Folder, Purpose};
 use super::{Platform, RealPlatform, fields, files};
-use crate::prove::ProofServer;
+use crate::prove::{ProofServer, TokenIssuer};
 use crate::submit::{Submitter, SubmitterSettings};
 
 pub const TERMS: &str = "exchange.toml";
@@ -172,6 +172,20 @@ impl ClusterFolder {
     pub fn issue_key(&self, account: Account) -> Result<Credential> {
         let (secret, key) = self.issuing_keys()?;
         Ok(Credential::issue(self.trust()?.ledger, &secret, account, &key))
+    }
+
+    /// By this folder's own files.
+    pub fn links_expire(&self) -> Result<bool> {
+        // The web tier's user may not be allowed into `exchange/`.
+        let newest = self.folder(EXCHANGE).records().newest().unwrap_or_default();
+        Ok(newest.is_some_and(|newest| newest.record().links_last_ms.is_some())
+            || self.folder(ISSUER).has(member::LINKS_EXPIRE)?
+            || self.top().has(member::LINKS_EXPIRE)?)
+    }
+
+    pub fn token_issuer(&self) -> Result<TokenIssuer> {
+        let (secret, _) = self.issuing_keys()?;
+        Ok(TokenIssuer { secret, ledger: self.trust()?.ledger, clock: self.platform.clock() })
     }
 
     /// The secret, and the newest key whose certificates users trust. The folder may be `issuer/`

@@ -31,6 +31,8 @@ pub const NEXT_KEY: &str = "next-key.pem";
 pub const SECRET: &str = "secret";
 pub const SECRET_CHECK: &str = "secret-check";
 pub const SECRET_LEDGER: &str = "secret-ledger";
+/// In `issuer/`, which has no control record, while links need tokens.
+pub const LINKS_EXPIRE: &str = "links-expire";
 pub const DATA: &str = "data";
 /// Begins a line before the certificate in its file, where readers of PEM pass over any text.
 const SUCCEEDS: &str = "# succeeds key: ";
@@ -189,6 +191,14 @@ impl Folder {
 
     /// Any 64 digits pass for a secret, and keys from the wrong ones prove that nobody holds
     /// anything. A folder of 0.3.0 has nothing to check them by.
+    pub fn note_links_expire(&self, do_expire: bool) -> Result<()> {
+        match (self.has(LINKS_EXPIRE)?, do_expire) {
+            (false, true) => self.write(LINKS_EXPIRE, "", Readers::Anyone),
+            (true, false) => self.remove(LINKS_EXPIRE),
+            _ => Ok(()),
+        }
+    }
+
     pub fn secret(&self) -> Result<Secret> {
         let (secret, check) = (read_secret(&self.file(SECRET))?, self.file(SECRET_CHECK));
         if files::is_there(&check)? {

@@ -40,6 +40,20 @@ impl ProofClient {
         credential: &Credential,
         assets: &[Asset],
     ) -> Result<(ProvenJointly, Option<Behind>), ProveError> {
+        match self.prove_newest_cosigned(credential, assets).await {
+            Err(failure) => {
+                let client = self.covering(credential.account(), assets, failure).await?;
+                client.prove_newest_cosigned(credential, assets).await
+            }
+            proven => proven,
+        }
+    }
+
+    async fn prove_newest_cosigned(
+        &self,
+        credential: &Credential,
+        assets: &[Asset],
+    ) -> Result<(ProvenJointly, Option<Behind>), ProveError> {
         let failure = match self.prove_under(credential, assets, None).await {
             Ok(proven) => return Ok((proven, None)),
             Err(failure) => failure,

@@ -5,6 +5,8 @@ mod fallback;
 mod in_turn;
 mod moment;
 mod server;
+mod token_source;
+mod tokens;
 
 use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
@@ -19,12 +21,14 @@ use rootbook_rpc::{CallError, StatusCode};
 use tokio::time::Instant;
 
 use self::in_turn::in_turn;
+use self::token_source::Tokens;
 use crate::trust_files::TrustFiles;
 
 pub use address::{is_loopback, require_private};
 pub use fallback::Behind;
 pub use moment::MomentError;
 pub use server::{CosignedAnswer, FetchError, ProofServer};
+pub use token_source::TokenIssuer;
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(5);
 /// How long one server may keep us waiting for cosignatures before we ask the next.
@@ -66,17 +70,18 @@ impl ProveError {
     fn weight(&self) -> u8 {
         match self {
             Self::AssetCount { .. } | Self::NoServers => 0,
+            _ if self.is_for_want_of_a_token() => 4,
             Self::Fetch { error: FetchError::Failed(_), .. } => 1,
             Self::Fetch { error: FetchError::Unavailable(_), .. } => 2,
             Self::Fetch { .. } => 3,
-            Self::NotCosigned { .. } => 4,
-            Self::Invalid { .. } => 5,
+            Self::NotCosigned { .. } => 5,
+            Self::Invalid { .. } => 6,
         }
     }
 
     /// No server gave an answer, right or wrong.
     pub fn is_for_want_of_a_server(&self) -> bool {
-        matches!(self, Self::NoServers | Self::Fetch { .. })
+        matches!(self, Self::NoServers | Self::Fetch { .. }) && !self.is_for_want_of_a_token()
     }
 
     /// The server that will not prove so many assets at once.
@@ -108,6 +113,7 @@ pub struct ProofClient {
     servers: Vec<ProofServer>,
     files: TrustFiles,
     patience: Duration,
+    tokens: Option<Tokens>,
 }
 
 /// What one call of [`ProofClient::prove_all`] is after.
@@ -172,7 +178,7 @@ impl ProofClient {
 
     /// A batch that is asked for by its number or time may hold under an earlier file.
     pub fn under(servers: Vec<ProofServer>, files: TrustFiles) -> Self {
-        Self { servers, files, patience: DEFAULT_PATIENCE }
+        Self { servers, files, patience: DEFAULT_PATIENCE, tokens: None }
     }
 
     /// How long to wait for cosignatures, and for servers that are starting. The default is 5 s.
@@ -201,9 +207,15 @@ impl ProofClient {
         assets: &[Asset],
         batch: Option<BatchNumber>,
     ) -> Result<ProvenJointly, ProveError> {
-        match batch {
-            Some(_) => self.prove_under(credential, assets, batch).await,
-            None => Ok(self.prove_newest(credential, assets).await?.0),
+        if batch.is_none() {
+            return Ok(self.prove_newest(credential, assets).await?.0);
+        }
+        match self.prove_under(credential, assets, batch).await {
+            Err(failure) => {
+                let client = self.covering(credential.account(), assets, failure).await?;
+                client.prove_under(credential, assets, batch).await
+            }
+            proven => proven,
         }
     }
 
@@ -231,8 +243,7 @@ impl ProofClient {
                     }
                 }));
             }
-            let outcomes = match in_turn(calls, |(outcome, _)| lacks_only_cosigners(outcome)).await
-            {
+            let outcomes = match in_turn(calls, |(outcome, _)| needs_no_other(outcome)).await {
                 Break(proven) => return Ok(proven),
                 Continue(outcomes) => outcomes,
             };
@@ -262,8 +273,9 @@ impl ProofClient {
                 return self.prove_in_halves(credential, assets, batch, url).await;
             }
             let fresh_is_due = answers.iter().any(Kept::is_fresh);
-            let is_worth_waiting =
-                fresh_is_due || (stale.is_none() && failures.iter().any(|it| it.may_pass(batch)));
+            let may_pass = failures.iter().any(|it| it.may_pass(batch))
+                && !failures.iter().any(ProveError::is_for_want_of_a_token);
+            let is_worth_waiting = fresh_is_due || (stale.is_none() && may_pass);
             if !is_worth_waiting
                 || !Retry::every(RETRY_PAUSE).until(question.deadline).again().await
             {
@@ -370,8 +382,9 @@ impl ProofClient {
 }
 
 /// That server is worth asking again, sooner than a silent one is worth waiting for.
-fn lacks_only_cosigners<T>(outcome: &Result<T, ProveError>) -> bool {
+fn needs_no_other<T>(outcome: &Result<T, ProveError>) -> bool {
     matches!(outcome, Err(ProveError::NotCosigned { .. }))
+        || outcome.as_ref().is_err_and(ProveError::is_for_want_of_a_token)
 }
 
 fn request_for(

@@ -7,8 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rootbook_io::Network;
 use rootbook_protocol::{
-    AssetList, Attested, AttestedAnswer, BatchNumber, DecodeError, Encoded, Moment, ProofAnswer,
-    ProofRequest, Reader,
+    Asset, AssetList, Attested, AttestedAnswer, BatchNumber, DecodeError, Encoded, Moment,
+    ProofAnswer, ProofRequest, Reader, Token, TokenAnswer, TokenRequest,
 };
 use rootbook_rpc::{Call, CallError, Peer, StatusCode, header, reply};
 use tokio::time::{Instant, sleep};
@@ -34,6 +34,7 @@ pub struct ProofServer {
     timeout: Duration,
     /// When it was found silent or last put on trial, unless it has answered since.
     silent: Arc<Mutex<Option<Instant>>>,
+    token: Option<Arc<Token>>,
 }
 
 /// An answer under the newest root that is cosigned.
@@ -121,12 +122,24 @@ impl ProofServer {
         authority_pem: Option<&str>,
     ) -> io::Result<Self> {
         let peer = Peer::public(network, url, authority_pem)?;
-        Ok(Self { peer, timeout: DEFAULT_TIMEOUT, silent: Arc::default() })
+        Ok(Self { peer, timeout: DEFAULT_TIMEOUT, silent: Arc::default(), token: None })
     }
 
     /// Bounds each call, beyond any wait that it asks for. The default is 3 s.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// It goes with every request that has tags, and must cover them.
+    pub fn with_token(self, token: Token) -> Self {
+        Self { token: Some(token.into()), ..self }
+    }
+
+    /// A token for the same account as `token`, which covers `assets`.
+    pub async fn token_for(&self, token: &Token, assets: &[Asset]) -> Result<Token, FetchError> {
+        let asked = TokenRequest { token: token.clone(), assets: assets.to_vec() };
+        let call = self.peer.post_json("/v1/tokens", &asked).repeatable().timeout(self.timeout);
+        Ok(call.json::<TokenAnswer>().await?.token)
     }
 
     /// The same server over connections of its own. Called by one task, that is one connection.
@@ -291,7 +304,9 @@ impl ProofServer {
         request: &ProofRequest,
         wait: Duration,
     ) -> Result<T, FetchError> {
-        let call = self.peer.post(path, request.encode()).repeatable();
+        let mut body = request.encode();
+        self.token.iter().for_each(|token| token.write(&mut body));
+        let call = self.peer.post(path, body).repeatable();
         let answer = decoded(call.timeout(self.timeout + wait)).await?;
         *self.silent.lock() = None;
         Ok(answer)

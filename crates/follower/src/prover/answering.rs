@@ -14,7 +14,7 @@ use crate::prover::gate::{Gate, OwnedPass, Pass};
 use crate::prover::routing::{self, Leeway};
 use crate::prover::server::{Prover, catching_up};
 
-/// Room for the most tags as indented JSON.
+/// Room for the most tags and their token, as indented JSON.
 const BODY_LIMIT_BYTES: usize = 128 * 1024;
 const SMALL_BODY_BYTES: u64 = 2048;
 
@@ -56,7 +56,8 @@ impl<'a> Admitted<'a> {
             None => Some(prover.large_requests.enter_owned()?),
         };
         let catch_up = query(request.uri(), "catch_up")?.unwrap_or(false);
-        let request = format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
+        let (request, token) = format.decode(&read_body(request, BODY_LIMIT_BYTES).await?)?;
+        prover.tokens.require(token.as_ref(), &request.tags).await?;
         Ok(Self { request, large, under_way, catch_up, arrived })
     }
 

@@ -27,6 +27,7 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
         (&Method::POST, "/v1/checks") => checks(prover, request).await,
         (&Method::POST, "/v1/proofs") => proofs(prover, request).await,
         (&Method::POST, "/v1/changes") => Box::pin(changes::answer(prover, request)).await,
+        (&Method::POST, "/v1/tokens") => Box::pin(prover.tokens.answer(request)).await,
         (&Method::GET, "/") => Ok(page::response(&request)),
         (&Method::GET, path) if path.starts_with("/%23") => Ok(page::for_escaped_link(path)),
         (&Method::GET, "/v1/pins") => Box::pin(holds(prover)).await,
@@ -161,7 +162,7 @@ async fn holds(prover: &Prover) -> Result<Response, Refusal> {
     Ok(reply::json(&prover.past.holds().await?))
 }
 
-/// A verifier saved as a file must be able to ask. No answer depends on who asks, so there is
+/// A verifier saved as a file must be able to ask. No answer depends on a cookie, so there is
 /// nothing for another site to borrow.
 fn allow_any_page(response: &mut Response) {
     for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_ALLOW_HEADERS] {

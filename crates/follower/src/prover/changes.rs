@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rootbook_io::Retry;
 use rootbook_protocol::{Amount, BatchNumber, Change, ChangeList, Header, ListSignature, Mandate};
-use rootbook_protocol::{Moment, Period, SigningKey, Strict, Tag};
+use rootbook_protocol::{Moment, Period, SigningKey, Strict, Tag, Token};
 use rootbook_rpc::{Refusal, Request, Response, read_body, reply};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,7 @@ const CATCHING_UP_PAUSE: Duration = Duration::from_millis(100);
 #[serde(deny_unknown_fields)]
 struct Asked {
     tags: Vec<Tag>,
+    token: Option<Token>,
     from_ms: Option<u64>,
     from_batch: Option<BatchNumber>,
     to_ms: Option<u64>,
@@ -75,6 +76,7 @@ pub async fn answer(prover: &Prover, request: Request) -> Result<Response, Refus
     if asked.tags.is_empty() || BTreeSet::from_iter(&asked.tags).len() < asked.tags.len() {
         return Err(Refusal::bad_request("give one or more tags, each once"));
     }
+    prover.tokens.require(asked.token.as_ref(), &asked.tags).await?;
     let period = period_of(prover, &asked).await?;
     let (mandate, key) = prover.lister.mandate(&period.closing).await?;
     let listed = prover.past.changes(period, &asked.tags).await?;

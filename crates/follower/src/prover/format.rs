@@ -1,6 +1,6 @@
 //! The two forms in which users ask and are answered.
 
-use rootbook_protocol::{Encoded, ProofAnswer, ProofRequest, Strict};
+use rootbook_protocol::{Encoded, ProofAnswer, ProofRequest, Strict, Token, UserRequest};
 use rootbook_rpc::header::HeaderName;
 use rootbook_rpc::{Refusal, Request, Response, reply};
 
@@ -19,15 +19,16 @@ impl Format {
         if is_binary { Self::Binary } else { Self::Json }
     }
 
-    pub fn decode(self, body: &[u8]) -> Result<ProofRequest, Refusal> {
-        let request: ProofRequest = match self {
-            Self::Binary => ProofRequest::decode(body).map_err(Refusal::bad_request)?,
+    pub fn decode(self, body: &[u8]) -> Result<(ProofRequest, Option<Token>), Refusal> {
+        let sent: UserRequest = match self {
+            Self::Binary => UserRequest::decode(body).map_err(Refusal::bad_request)?,
             Self::Json => {
                 serde_json::from_slice::<Strict<_>>(body).map_err(Refusal::bad_request)?.0
             }
         };
+        let (request, token) = sent.into_parts();
         request.validate().map_err(Refusal::bad_request)?;
-        Ok(request)
+        Ok((request, token))
     }
 
     /// A tag has 32 bytes, and in JSON 64 digits, two quotes and a comma.

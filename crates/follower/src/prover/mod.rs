@@ -42,6 +42,7 @@ mod server;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::io;
 use std::sync::Arc;
@@ -153,7 +154,8 @@ pub async fn run(
         let confirming = level::unmark_once_level(&host, &prover, &is_unconfirmed);
         let totals = prover.totals.keep(&host, accepted_totals);
         let pins = past::tend_served(&host, prover.past.clone(), settings.served);
-        tokio::join!(catching_up, handovers, confirming, totals, pins)
+        let link_keys = prover.tokens.keep_keys(&host);
+        tokio::join!(catching_up, handovers, confirming, totals, pins, link_keys)
     };
     let answer_user = {
         // Each thread counts its own references, or every request would write to one cache line.

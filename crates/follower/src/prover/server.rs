@@ -24,6 +24,7 @@ use crate::prover::meters::Meters;
 use crate::prover::past::Past;
 use crate::prover::proving::{Proved, prove, prove_slowly};
 use crate::prover::routing::{Holders, Reach};
+use crate::prover::tokens::Tokens;
 
 /// A batch further ahead than this is refused without a wait.
 const JUST_AHEAD: u64 = 10;
@@ -53,6 +54,7 @@ pub struct Prover {
     pub holders: Holders,
     pub past: Arc<Past>,
     pub lister: Lister,
+    pub tokens: Tokens,
     pub totals: LiveTotals,
     pub trust: LiveTrust,
     pub requests: Gate,
@@ -115,6 +117,7 @@ impl Prover {
             reach: Reach::default(),
             past,
             lister: Lister::new(key, transport.clone()),
+            tokens: Tokens::new(host, transport.clone()),
             transport: transport.clone(),
             totals: LiveTotals::default(),
             disk_requests: Gate::new(
@@ -161,6 +164,7 @@ impl Prover {
             () = self.reach_head(feed) => {}
             () = halted => {}
         }
+        self.tokens.take_later_records().await;
         // If its source is behind, it may have given a later batch before it restarted.
         let accepted = self.progress.borrow().accepted.map(|signed| signed.header.batch);
         let held = self.reader.window().map(|held| *held.end());

@@ -11,6 +11,8 @@ fn worked_example() -> Vec<(&'static str, String)> {
     let nonce = credential.proof_key.nonce(&asset("BTC"));
     let tag = nonce.tag(credential.account(), &asset("BTC"));
     let leaf = ledger.entries[&tag.path()].blind;
+    let issued_ms = ledger.head.header().time_ms;
+    let token = Token::issue(&ledger.secret, &ID, issued_ms, credential.account(), &[asset("BTC")]);
     let mut values = vec![
         ("proof_key", credential.proof_key.to_hex()),
         ("nonce", nonce.to_hex()),
@@ -28,6 +30,7 @@ fn worked_example() -> Vec<(&'static str, String)> {
         ("cosignature", ledger.cosign(1, Form::Open, "0-1").to_string()),
         ("proof", hex::encode(ledger.receipt("1001", "BTC").proof.0)),
         ("credential", credential.to_string()),
+        ("token", token.to_string()),
     ];
     let records = ledger.records(&[("1001", "BTC", "0")]);
     let [open, blind] = ledger.commit(&records).remove(ledger.slicing.slice_of(&leaf.path));

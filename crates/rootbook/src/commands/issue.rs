@@ -44,7 +44,7 @@ pub struct Key {
 impl Key {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let issuer = Issuer::open(&self.cluster.path)?;
-        let issue = |holder: &Holder| Ok(issuer.key(&holder.account).to_string());
+        let issue = |holder: &Holder| Ok(issuer.key_text(&holder.account));
         let issuing = Issuing { column: "proof_key", issue: &issue, output };
         match (self.account, &self.accounts) {
             (Some(account), _) => issuing.one(Holder { account, assets: Vec::new() }),
@@ -115,7 +115,7 @@ impl Link {
     }
 }
 
-fn server_url(text: &str) -> Result<String> {
+pub(super) fn server_url(text: &str) -> Result<String> {
     let is_plain = !text.contains(|char: char| "#?".contains(char) || char.is_whitespace());
     let is_web = text.starts_with("https://") || text.starts_with("http://");
     ensure!(is_plain && is_web, "give an address such as https://proofs.example, with no # or ?");

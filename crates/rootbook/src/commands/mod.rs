@@ -21,6 +21,8 @@ mod jump;
 mod kafka;
 mod ledger;
 mod limits;
+mod link_service;
+mod links;
 mod max_rows;
 mod monitor;
 mod past;

@@ -13,7 +13,7 @@ use rootbook_client::trust_files::TrustFiles;
 use rootbook_history::PastError;
 use rootbook_io::Tcp;
 use rootbook_protocol::{
-    Account, Asset, Claim, Credential, Header, JointReceipt, ProofRequest, ReceiptError,
+    Account, Asset, Claim, Credential, Header, JointReceipt, ProofRequest, ReceiptError, Token,
 };
 use serde_json::Value;
 
@@ -85,22 +85,36 @@ impl Prove {
             None => self.own.trust_files(self.cluster.as_deref())?,
         };
         let mut found = None;
+        let mut client = match self.own.is_plain() {
+            true => Some(ProofClient::under(self.servers()?, files.clone())),
+            false => None,
+        };
         let credential = match (&self.proof_key, &desk) {
-            (Some(given), _) => read_credential(given)?,
+            (Some(given), _) => {
+                let (credential, token) = read_key(given)?;
+                if let Some(token) = token {
+                    client = client.map(|client| client.with_token(token));
+                }
+                credential
+            }
             (None, Some(desk)) => {
                 let header = self.when.find(&desk.past()?).await?;
                 found = Some(BatchFlags::naming(header.batch));
                 desk.credentials(slice::from_ref(&self.account), &header).await?.remove(0)
             }
-            (None, None) => self.cluster()?.issue_key(self.account.clone())?,
+            (None, None) => {
+                let cluster = self.cluster()?;
+                let issuer = cluster.token_issuer()?;
+                client = client.map(|client| client.with_issuer(issuer));
+                cluster.issue_key(self.account.clone())?
+            }
         };
         ensure!(*credential.account() == self.account, "the proof key is for another account");
         ensure!(
             credential.certificate.ledger == files.newest.ledger,
             "the proof key and the trust file are for different ledgers"
         );
-        let servers = self.own.is_plain().then(|| self.servers()).transpose()?;
-        let asking = Asking { flags: &self, servers, files, credential };
+        let asking = Asking { flags: &self, client, files, credential };
         let when = found.as_ref().unwrap_or(&self.when);
         let ProvenJointly { receipt, statements } = match self.all {
             true => asking.prove_everything(when).await?,
@@ -163,16 +177,12 @@ impl Prove {
 struct Asking<'a> {
     flags: &'a Prove,
     /// `None` for one who reads the history itself.
-    servers: Option<Vec<ProofServer>>,
+    client: Option<ProofClient>,
     files: TrustFiles,
     credential: Credential,
 }
 
 impl Asking<'_> {
-    fn client(&self) -> Option<ProofClient> {
-        self.servers.clone().map(|servers| ProofClient::under(servers, self.files.clone()))
-    }
-
     async fn prove(&self, assets: &[Asset], when: &BatchFlags) -> Result<ProvenJointly> {
         self.fetch(assets, when).await.inspect_err(|failure| {
             let refusal = match failure.downcast_ref() {
@@ -196,12 +206,11 @@ impl Asking<'_> {
     }
 
     async fn fetch(&self, assets: &[Asset], when: &BatchFlags) -> Result<ProvenJointly> {
-        let Self { flags, credential, files, .. } = self;
-        let client = self.client();
+        let Self { flags, credential, files, client } = self;
         let from_store = async |client| {
             when.prove(self.asker().await?, (client, files), credential, assets).await
         };
-        Ok(match &client {
+        Ok(match client {
             Some(client) if !when.needs_a_search() && when.batch.is_none() => {
                 let (proven, behind) = client.prove_newest(credential, assets).await?;
                 behind.into_iter().for_each(|behind| note(format!("warning: {behind}")));
@@ -257,7 +266,7 @@ impl Asking<'_> {
     }
 
     async fn asset_list(&self, header: &Header) -> Result<Vec<Asset>> {
-        if let Some(client) = self.client() {
+        if let Some(client) = &self.client {
             match client.assets(header).await {
                 Err(_) if !self.flags.names_a_server() => {}
                 list => return Ok(list?),
@@ -267,8 +276,12 @@ impl Asking<'_> {
     }
 }
 
-/// No error repeats `given`, which may be a key with one digit wrong.
 pub(super) fn read_credential(given: &str) -> Result<Credential> {
+    Ok(read_key(given)?.0)
+}
+
+/// No error repeats `given`, which may be a key with one digit wrong.
+fn read_key(given: &str) -> Result<(Credential, Option<Token>)> {
     let path = Path::new(given);
     // Asking for a file with a key's long name is an error.
     let text = if given == "-" || path.symlink_metadata().is_ok() {
@@ -277,9 +290,12 @@ pub(super) fn read_credential(given: &str) -> Result<Credential> {
         given.to_owned()
     };
     let in_json = serde_json::from_str::<Value>(&text).ok();
-    let token = in_json.as_ref().and_then(|fields| fields["proof_key"].as_str()).unwrap_or(&text);
-    let in_link = token.split(['#', '&']).find_map(|part| part.strip_prefix("key="));
-    in_link.unwrap_or(token).trim().parse().context(
+    let in_json = in_json.as_ref().and_then(|it| it["proof_key"].as_str().or(it["link"].as_str()));
+    let text = in_json.unwrap_or(&text).trim();
+    let field = |name| text.split(['#', '&']).find_map(|part| part.strip_prefix(name));
+    let credential = field("key=").unwrap_or(text).trim().parse().context(
         "--proof-key is neither what `rootbook key` printed, nor a link, nor a file with one",
-    )
+    )?;
+    let token = field("token=").map(str::parse).transpose();
+    Ok((credential, token.context("--proof-key: its token is damaged")?))
 }

@@ -10,7 +10,7 @@ use clap::Subcommand;
 use super::threads::{on_every_core, on_this_thread};
 use super::{
     anchor, auditor, backup, books, can_stop, certificates, check, control, desk, dismiss, explain,
-    feed_servers, issue, join, kafka, ledger, limits, max_rows, monitor, past,
+    feed_servers, issue, join, kafka, ledger, limits, link_service, links, max_rows, monitor, past,
 };
 use super::{
     prove, prover, reconcile, run, signing_key, sites, split_keys, spool, status, stream, submit,
@@ -103,6 +103,10 @@ pub enum Exchange {
     Key(issue::Key),
     /// Make the link at which a user checks their balances in a browser
     Link(issue::Link),
+    /// Show or set how long proof servers honour a link
+    Links(links::Links),
+    /// Make links for the web tier, which then needs no secret
+    LinkService(link_service::LinkService),
     /// Compute the root of a dump, with no cluster
     Root(books::Root),
     /// List where a dump differs from a published batch. Exits 0 if nowhere, 2 if it cannot tell
@@ -125,6 +129,8 @@ impl Exchange {
             Self::Spool(spool) => spool.run(output),
             Self::Key(key) => key.run(output),
             Self::Link(link) => link.run(output),
+            Self::Links(links) => on_this_thread(links.run(output)),
+            Self::LinkService(service) => on_every_core(service.run(output)),
             Self::Root(root) => root.run(output),
             Self::Reconcile(reconcile) => on_every_core(reconcile.run(output)),
             Self::Retention(retention) => on_this_thread(retention.run(output)),

@@ -22,6 +22,7 @@ mod issuing;
 mod kafka;
 mod lasting_evidence;
 mod limits;
+mod links;
 mod lost_folders;
 mod manual;
 mod members;

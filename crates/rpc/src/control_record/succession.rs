@@ -46,6 +46,8 @@ pub enum Weakening {
     AddsApprover,
     #[error("lets history be deleted")]
     DestroysHistory,
+    #[error("lets links last longer")]
+    ProlongsLinks,
 }
 
 impl SignedRecord {
@@ -118,6 +120,7 @@ impl SignedRecord {
         keys.all(|key| before.roster.admit(&key).is_some())
             && is_no_weaker
             && self.record.order.is_none()
+            && self.record.links_last_ms == before.record.links_last_ms
             && self.rules() == before.rules()
             && self.record.signers == before.record.signers
     }
@@ -164,6 +167,8 @@ impl SignedRecord {
             Some(Weakening::ChangesSigners)
         } else if new.order.is_some_and(HistoryOrder::destroys) {
             Some(Weakening::DestroysHistory)
+        } else if new.links_last_ms.unwrap_or(u64::MAX) > old.links_last_ms.unwrap_or(u64::MAX) {
+            Some(Weakening::ProlongsLinks)
         } else if old.trust.require.iter().any(|it| new.trust.demand_like(it) < it.at_least) {
             Some(Weakening::LowersDemand)
         } else if !new.trust.auditors.iter().all(counts_as_before) {

@@ -59,6 +59,7 @@ fn first(needs_two: bool) -> SignedRecord {
         trust,
         handover: None,
         order: None,
+        links_last_ms: Some(60_000),
         signers: vec![signer("ann", ANN), signer("ann", ANNS_SPARE), signer("bo", BO)],
         needs_two,
         rules: Digest::ZERO,
@@ -90,7 +91,9 @@ fn only_a_signer_of_the_record_in_force_makes_the_next() {
 
 #[test]
 fn a_weakening_needs_two_people_once_that_is_set() {
-    let edits: [(Edit, Weakening); 10] = [
+    let edits: [(Edit, Weakening); 12] = [
+        (|it| it.links_last_ms = Some(60_001), Weakening::ProlongsLinks),
+        (|it| it.links_last_ms = None, Weakening::ProlongsLinks),
         (|it| it.order = Some(HistoryOrder::Unpin(BatchNumber(3))), Weakening::DestroysHistory),
         (|it| it.order = Some(HistoryOrder::KeepLess { ms: 3 }), Weakening::DestroysHistory),
         (|it| it.trust.require[0].at_least = 0, Weakening::LowersDemand),
@@ -108,7 +111,8 @@ fn a_weakening_needs_two_people_once_that_is_set() {
         assert_eq!(verdict(false, &[ANN], edit), Ok(()));
     }
     // What is urgent or routine waits for nobody.
-    let edits: [Edit; 4] = [
+    let edits: [Edit; 5] = [
+        |it| it.links_last_ms = Some(1000),
         |it| it.order = Some(HistoryOrder::Pin(BatchNumber(3))),
         |it| it.trust.auditors[0].last_batch = Some(BatchNumber(9)),
         |it| it.trust.require[0].at_least += 1,

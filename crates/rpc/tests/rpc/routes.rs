@@ -25,6 +25,8 @@ const USUAL: &str = "
     LWRPOBE-KD GET /v1/seal?among=a,b
     ---P-----D GET /v1/mandate
     ---------D POST /v1/credentials
+    ---P------ GET /v1/link-keys
+    ---P------ POST /v1/tokens
     ------E--- POST /v1/ticket
     ------E--- POST /v1/batches
     ------E--- POST /v1/submit

@@ -91,10 +91,11 @@ impl Run {
         let (modelled, ahead) = load.batch.map_or((head.batch, ahead), |batch| (batch, 0));
         let replay = move || recipe.replay(modelled, ahead).map(|model| (model, recipe));
         let (model, recipe) = tokio::task::spawn_blocking(replay).await??;
-        let oracle = match load.proofs_only {
+        let mut oracle = match load.proofs_only {
             true => Oracle::of_others_batches(model, cluster.trust()?),
             false => Oracle::new(model, cluster.trust()?),
         };
+        oracle.links_expire = cluster.links_expire()?;
         oracle.observe_root(head.batch, head.root, "the ledger").map_err(anyhow::Error::msg)?;
 
         let opened = if load.keeps_connections() { load.connections() } else { 0 };

@@ -2,7 +2,7 @@
 
 use rootbook_client::prove::{CosignedAnswer, FetchError, ProofServer};
 use rootbook_protocol::{
-    Attested, AttestedAnswer, BatchNumber, Encoded, ProofAnswer, ProofRequest, Trust,
+    Attested, AttestedAnswer, BatchNumber, Encoded, ProofAnswer, Trust, UserRequest,
 };
 use serde::de::DeserializeOwned;
 
@@ -25,7 +25,7 @@ impl WholeCheck<'_> {
     pub async fn make(mut self, asked: &Asked<'_>) -> Result<Checked, Failure> {
         let trust = &self.oracle.trust;
         let mut request = asked.request();
-        let decoded = ProofRequest::decode(&request).expect("the checker writes sound requests");
+        let decoded = UserRequest::decode(&request).expect("the checker writes sound requests");
         if self.load.page {
             self.open_page().await?;
             request = serde_json::to_vec(&decoded).expect("a request has string keys");
@@ -34,7 +34,7 @@ impl WholeCheck<'_> {
         let AttestedAnswer { answer, mut attested } = if self.load.two_calls {
             let answer: ProofAnswer = self.call("/v1/proofs?catch_up=true", &request).await?;
             AttestedAnswer { attested: self.root(answer.batch, wanted).await?, answer }
-        } else if decoded.batch.is_none() {
+        } else if decoded.into_parts().0.batch.is_none() {
             let path = format!("/v1/checks?catch_up=true&cosigned=true&wait_ms={NEWEST_WAIT_MS}");
             self.call::<CosignedAnswer>(&path, &request).await?.checked
         } else {

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_archive::{Command, History, Life, Policy, Run};
 use rootbook_feed::{Archive, Batch, Chunks, CosignatureStore, FeedServer, LiveTrust, Pieces};
-use rootbook_io::{Host, Listener, MemoryDisk, Network, Stream, Tcp};
+use rootbook_io::{Clock, Host, Listener, MemoryDisk, Network, Stream, SystemClock, Tcp};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::*;
 use rootbook_protocol::{BatchId, BatchNumber};
@@ -153,6 +153,12 @@ impl Ledger {
                     "/v1/mandate" if !is_down => {
                         let mandate = Mandate::new(LEDGER, key(PROVER_KEY).public(), seal, &key(0));
                         Ok(reply::bytes(mandate.encode()))
+                    }
+                    "/v1/link-keys" if !is_down => {
+                        let today = SystemClock.unix_ms() / Token::DAY_MS;
+                        let keys = (today - 1..=today + 1)
+                            .map(|day| (day, DayKey::of(&SECRET, &LEDGER, day)));
+                        Ok(reply::json(&BTreeMap::from_iter(keys)))
                     }
                     _ => feed.handle(caller, request).await,
                 }

@@ -16,6 +16,7 @@ mod ranges;
 mod refusals;
 mod rollback_answer;
 mod served;
+mod tokens;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Questions about past batches, and the arguments that they share.
 
-mod calendar;
+pub(super) mod calendar;
 mod following;
 mod moment;
 mod owed;

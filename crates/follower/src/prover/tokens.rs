@@ -1,0 +1,208 @@
+//! Where links expire, a user's tags are answered only with a token that covers them.
+//!
+//! The keys that check tokens come from the ledger nodes, and are kept for a start while those are down.
+//! They open no token, so this server still learns no account. `journal/expiring-links.md` has the design.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::select_ok;
+use rootbook_client::folder::membership::fetch_records;
+use rootbook_io::{Clock, Host, Lane, Retry};
+use rootbook_protocol::{DayKey, Digest, Tag, Token, TokenAnswer, TokenRequest};
+use rootbook_rpc::{Call, CallError, Peer, Refusal, Request, Response, Role, Route};
+use rootbook_rpc::{StatusCode, Transport, read_json, reply};
+use serde::de::DeserializeOwned;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::prover::gate::Gate;
+
+const KEYS_FILE: &str = "link-keys";
+const RENEW_EVERY: Duration = Duration::from_secs(3600);
+/// The first requests after links begin to expire wait so long for the keys.
+const KEYS_WAIT: Duration = Duration::from_secs(1);
+const LEDGER_PATIENCE: Duration = Duration::from_millis(800);
+/// An issuer whose clock is further ahead would make links that last too long.
+const MOST_AHEAD_MS: u64 = 60_000;
+
+/// A question to a ledger node holds up this server's next for so long, which is over ten times what
+/// it costs that node. So no crowd delays a root.
+const A_QUESTION: Duration = Duration::from_millis(1);
+const AN_ASSET: Duration = Duration::from_micros(10);
+/// Timers are coarser than those, so a turn that comes late is made up for.
+const SLACK: Duration = Duration::from_millis(5);
+const QUESTIONS_AT_ONCE: usize = 128;
+
+const GET_ANOTHER: &str = "sign in to the exchange and ask for a new one";
+
+type Keys = BTreeMap<u64, DayKey>;
+
+pub struct Tokens {
+    transport: Transport,
+    clock: Arc<dyn Clock>,
+    keys: watch::Sender<Keys>,
+    questions: Gate,
+    next_turn: Mutex<Instant>,
+    /// Counts the ledger nodes that have failed, so that the next call begins with another.
+    failures: AtomicUsize,
+}
+
+impl Tokens {
+    pub fn new(host: &Host, transport: Transport) -> Self {
+        Self {
+            transport,
+            clock: host.clock.clone(),
+            keys: watch::Sender::default(),
+            questions: Gate::new(QUESTIONS_AT_ONCE, "requests for tokens"),
+            next_turn: Mutex::new(Instant::now()),
+            failures: AtomicUsize::new(0),
+        }
+    }
+
+    /// Every route that takes tags calls this before it uses them.
+    pub async fn require(&self, token: Option<&Token>, tags: &[Tag]) -> Result<(), Refusal> {
+        let Some(last_ms) = self.transport.record_sync().links_last_ms() else { return Ok(()) };
+        let token = token.ok_or_else(|| {
+            Refusal::unauthorized(format!(
+                "links now expire, and this one came with no token: {GET_ANOTHER}. A saved page or a \
+                 program from before links could expire needs upgrading too"
+            ))
+        })?;
+        let key = self.key_if_current(token, last_ms).await?;
+        match token.covers(&key, tags) {
+            true => Ok(()),
+            false if token.is_genuine(&key) => {
+                Err(Refusal::forbidden("the token is for other assets, or for another account"))
+            }
+            false => Err(not_issued()),
+        }
+    }
+
+    /// `POST /v1/tokens`: a token for other assets of the same account, which ends no later.
+    pub async fn answer(&self, request: Request) -> Result<Response, Refusal> {
+        let asked: TokenRequest = read_json(request, TokenRequest::MAX_BYTES).await?;
+        asked.validate().map_err(Refusal::bad_request)?;
+        let Some(last_ms) = self.transport.record_sync().links_last_ms() else {
+            return Ok(reply::json(&TokenAnswer { token: asked.token }));
+        };
+        if !asked.token.is_genuine(&self.key_if_current(&asked.token, last_ms).await?) {
+            return Err(not_issued());
+        }
+        let _under_way = self.questions.enter()?;
+        self.await_turn(A_QUESTION + AN_ASSET * asked.assets.len() as u32).await;
+        match self.ask::<TokenAnswer>(|node| node.post_json(Route::Token.path(), &asked)).await {
+            Ok(answer) => Ok(reply::json(&answer)),
+            Err(error) if error.status() == Some(StatusCode::UNAUTHORIZED) => Err(not_issued()),
+            Err(_) => Err(Refusal::unavailable(
+                "no ledger node answers, so for now a link shows only the assets that it names",
+            )),
+        }
+    }
+
+    async fn await_turn(&self, cost: Duration) {
+        let mut next = self.next_turn.lock().await;
+        sleep_until(*next).await;
+        *next = (*next + SLACK).max(Instant::now()) + cost - SLACK;
+    }
+
+    async fn key_if_current(&self, token: &Token, last_ms: u64) -> Result<DayKey, Refusal> {
+        let now_ms = self.clock.unix_ms();
+        if now_ms.saturating_sub(token.issued_ms()) >= last_ms {
+            return Err(Refusal::unauthorized(format!("this link has expired: {GET_ANOTHER}")));
+        } else if token.issued_ms() > now_ms + MOST_AHEAD_MS {
+            return Err(Refusal::unauthorized(format!(
+                "this link is dated in the future, so it is damaged or one of the exchange's clocks \
+                 is wrong: {GET_ANOTHER}"
+            )));
+        }
+        let held = || self.keys.borrow().get(&token.day()).copied();
+        if let Some(key) = held() {
+            return Ok(key);
+        }
+        let mut keys = self.keys.subscribe();
+        let coming = keys.wait_for(|keys| keys.contains_key(&token.day()));
+        drop(Box::pin(timeout(KEYS_WAIT, coming)).await);
+        held().ok_or_else(|| {
+            Refusal::unavailable("no ledger node has given this server the key to check that link")
+        })
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, call: impl Fn(&Peer) -> Call) -> Result<T, CallError> {
+        let nodes = self.transport.peers(Role::Ledger);
+        let first = self.failures.load(Relaxed);
+        let mut failure = Refusal::unavailable("there is no ledger node").into();
+        for turn in first..first + nodes.len() {
+            let call = call(&nodes[turn % nodes.len()]).repeatable().timeout(LEDGER_PATIENCE);
+            match call.json().await {
+                Err(error) if error.status() != Some(StatusCode::UNAUTHORIZED) => failure = error,
+                answer => return answer,
+            }
+            self.failures.fetch_max(turn + 1, Relaxed);
+        }
+        Err(failure)
+    }
+
+    /// Before the first answer. A server that was down when links began to expire would honour old ones.
+    pub async fn take_later_records(&self) {
+        let sync = self.transport.record_sync();
+        let fetch = async |server: Peer| fetch_records(&server, sync.due()).await;
+        let sources = [Role::Ledger, Role::Relay].map(|role| self.transport.peers(role)).concat();
+        if sources.is_empty() {
+            return;
+        }
+        let fetched = select_ok(sources.into_iter().map(|server| Box::pin(fetch(server)))).await;
+        let later = fetched.map(|(later, _)| later).unwrap_or_default();
+        if !later.is_empty() {
+            let _fetched_again_each_second = sync.offers.ask(later).await;
+        }
+    }
+
+    /// A server holds no key until links expire.
+    pub async fn keep_keys(&self, host: &Host) -> Infallible {
+        let sync = self.transport.record_sync();
+        let _the_transport_outlives_this = sync
+            .watch()
+            .wait_for(|it| it.as_ref().is_some_and(|it| it.record().links_last_ms.is_some()))
+            .await
+            .map(drop);
+        let disk = host.disk.clone();
+        let saved = host.workers.run(Lane::Disk, move || disk.read(KEYS_FILE)).await;
+        self.keys.send_replace(saved.ok().flatten().and_then(decode).unwrap_or_default());
+        let mut retry = Retry::doubling(Duration::from_millis(100), Duration::from_secs(2));
+        loop {
+            let Ok(keys) = self.ask::<Keys>(|node| node.get(Route::LinkKeys.path())).await else {
+                retry.pause().await;
+                continue;
+            };
+            retry.reset();
+            let bytes = encode(&keys);
+            if self.keys.send_replace(keys) != *self.keys.borrow() {
+                let disk = host.disk.clone();
+                let save = move || disk.replace(KEYS_FILE, &bytes);
+                if let Err(error) = host.workers.run(Lane::Disk, save).await {
+                    tracing::warn!(%error, "cannot save the keys that check links");
+                }
+            }
+            sleep(RENEW_EVERY).await;
+        }
+    }
+}
+
+fn not_issued() -> Refusal {
+    Refusal::unauthorized(format!("this link is damaged, or is not this exchange's: {GET_ANOTHER}"))
+}
+
+/// With a digest, since a damaged key would have every link of its day called false.
+fn encode(keys: &Keys) -> Vec<u8> {
+    let json = serde_json::to_vec(keys).expect("numbers can be keys");
+    [&Digest::of(&json).0[..], &json].concat()
+}
+
+fn decode(bytes: Vec<u8>) -> Option<Keys> {
+    let (digest, json) = bytes.split_first_chunk()?;
+    serde_json::from_slice(json).ok().filter(|_| Digest::of(json).0 == *digest)
+}
