@@ -1,4 +1,5 @@
 import json
+import re
 from hashlib import sha256
 from pathlib import Path
 
@@ -62,6 +63,25 @@ def test_the_issuers_folder_is_enough_and_so_is_one_of_the_release(tmp_path: Pat
     (folder / "offline/signing-key-1.pem").rename(folder / "exchange/signing-key-1.pem")
     assert Issuer(web).key("1001") != Issuer(folder).key("1001")
     assert Issuer(folder).key("1001") == rootbook("key", "-c", folder, "1001")
+
+
+def test_tokens_are_the_commands(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    folder = init(tmp_path)
+    issuer = Issuer(folder)
+    assert "token=" not in issuer.key("1001") + issuer.link("1001")
+    assert "&token=" in Issuer(folder, tokens=True).link("1001")
+    (folder / "issuer/links-expire").touch()
+
+    def at_its_time(*arguments: object) -> str:
+        printed = rootbook(*arguments)
+        [issued] = re.findall("token=52425701(.{16})", printed)
+        monkeypatch.setattr("time.time_ns", lambda: int(issued, 16) * 1_000_000)
+        return printed
+
+    for account in ACCOUNTS:
+        assert at_its_time("key", "-c", folder, account) == issuer.key(account)
+        expected = at_its_time("link", "-c", folder, account, "btc", "USDT", "BTC")
+        assert expected == issuer.link(account, "btc", "USDT", "BTC")
 
 
 def test_it_refuses_what_would_not_work(tmp_path: Path) -> None:

@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -11,7 +12,7 @@ from urllib.parse import quote_plus, urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from ..entries import parse_account, parse_asset, proof_key_of
+from ..entries import nonce_of, parse_account, parse_asset, proof_key_of, tag_of
 from ..errors import Refused, require
 from ..identity import load_key
 from ..signatures import key_id
@@ -19,6 +20,7 @@ from ..strict_json import hex_bytes, u64
 from ..trust import Trust
 from ..wire import digest, preamble
 from .folder import Folder
+from .tokens import token_of
 
 _MAX_ASSETS = 1000
 _OTHER_SERVERS = 2
@@ -39,9 +41,15 @@ class Issuer:
 
     `cluster` is a cluster folder, or a copy of its `issuer/`, which can neither sign a header nor
     submit. `url` is where users reach a proof server, and by default the roster's first three.
+
+    Keys and links have a token while the folder says that links expire. With `tokens` they always
+    have one, so a copy of the folder need not be made again when links begin to expire.
     """
 
-    def __init__(self, cluster: str | os.PathLike[str], url: str | None = None) -> None:
+    def __init__(
+        self, cluster: str | os.PathLike[str], url: str | None = None, *, tokens: bool = False
+    ) -> None:
+        self._has_tokens = tokens
         self._path = Path(cluster).absolute()
         self._trust_path = self._path / "trust.json"
         urls = [url] if url else _proof_servers(self._path)
@@ -55,6 +63,19 @@ class Issuer:
 
     def key(self, account: str) -> str:
         """What `rootbook key` prints. Whoever has it can see all of the account's balances."""
+        key, token = self._credential(account), self._token(account, [])
+        return f"token={token}&key={key}" if token else key
+
+    def _token(self, account: str, assets: list[str]) -> str | None:
+        notes = (self._path / "issuer/links-expire", self._path / "links-expire")
+        if not (self._has_tokens or any(map(os.path.exists, notes))):
+            return None
+        by, name = self._certifier, parse_account(account)
+        proof_key = proof_key_of(by.secret, name)
+        tags = [tag_of(nonce_of(proof_key, it), it, name) for it in map(str.encode, assets)]
+        return token_of(by.secret, by.ledger, time.time_ns() // 1_000_000, name, tags).hex()
+
+    def _credential(self, account: str) -> str:
         # A process that outlives `retire --stolen` must stop using a key that may be stolen.
         if self._certifier.trust_version != self._trust_version():
             self._certifier = self._load_certifier()
@@ -74,12 +95,14 @@ class Issuer:
             f"{self._url} is plain HTTP, which would show balances to others on the network: "
             "give the Issuer an https url",
         )
-        key, names = self.key(account), ",".join(_distinct(assets))
+        key, distinct = self._credential(account), _distinct(assets)
+        names, token = ",".join(distinct), self._token(account, distinct)
         return (
             f"{self._url.rstrip('/')}/#account={_form_encoded(account)}"
             + (f"&assets={names}&check={digest(names.encode())[:4].hex()}" if names else "")
             + ("" if batch is None else f"&batch={u64(batch)}")
             + "".join(f"&also={_form_encoded(other.rstrip('/'))}" for other in self._others)
+            + (f"&token={token}" if token else "")
             # Last, since a key that is cut or has a full stop added is no key.
             + f"&key={key}"
         )

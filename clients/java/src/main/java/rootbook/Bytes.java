@@ -2,10 +2,13 @@ package rootbook;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.zip.CRC32;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /** Writes the binary encodings of the specification, whose integers are big-endian. */
 final class Bytes {
@@ -71,5 +74,15 @@ final class Bytes {
 
   byte[] sha256() {
     return sha256(toArray());
+  }
+
+  byte[] hmac(byte[] key) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(key, "HmacSHA256"));
+      return mac.doFinal(toArray());
+    } catch (GeneralSecurityException impossible) {
+      throw new AssertionError("every Java has HMAC-SHA256", impossible);
+    }
   }
 }

@@ -29,6 +29,12 @@ public sealed interface Check {
   /** No server could answer, or auditors have yet to cosign. That says nothing of the books, so try again. */
   record Unavailable(String cause) implements Check {}
 
-  /** The link is damaged, or an answer does not hold. Somebody must look. */
-  record Failed(String cause) implements Check {}
+  /** The link is damaged or has expired, or an answer does not hold. Unless it has expired, somebody must look. */
+  record Failed(String cause) implements Check {
+    static final String EXPIRED = "the link has expired: sign in to the exchange and ask for a new one";
+
+    public boolean hasExpired() {
+      return cause.equals(EXPIRED);
+    }
+  }
 }

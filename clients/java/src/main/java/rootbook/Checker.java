@@ -24,7 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Fetches what a link names from a proof server, and believes only what verifies. Only tags are sent. */
+/** Fetches what a link names from a proof server, and believes only what verifies. No account or key is sent. */
 final class Checker {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(3)).build();
@@ -40,10 +40,12 @@ final class Checker {
   private final Link link;
   private final byte[] account;
   private final List<byte[]> tags;
+  private Optional<byte[]> token;
 
   private Checker(Trust trust, Link link) {
     this.trust = trust;
     this.link = link;
+    token = link.token();
     account = Entries.account(link.account());
     tags = link.assets().stream().map(it -> Entries.tag(Entries.nonce(link.proofKey(), it), it, account)).toList();
   }
@@ -88,11 +90,35 @@ final class Checker {
 
   private Json ask(String server, Optional<String> batch) throws IOException, InterruptedException {
     String listed = tags.stream().map(tag -> '"' + Bytes.hex(tag) + '"').collect(joining(","));
-    String body = "{\"tags\":[" + listed + "]" + batch.map(it -> ",\"batch\":" + it).orElse("") + "}";
+    String fields = "\"tags\":[" + listed + "]" + batch.map(it -> ",\"batch\":" + it).orElse("");
     String query = "?wait_ms=800&cosigners=" + trust.mostDemanded() + (batch.isEmpty() ? "&catch_up=true&cosigned=true" : "");
+    Reply reply = post(server + "/v1/checks" + query, fields);
+    // The token was issued for other assets than the link now names.
+    if (reply.status == 403 && token.isPresent()) {
+      String names = link.assets().stream().map(it -> '"' + new String(it, US_ASCII) + '"').collect(joining(","));
+      token = Optional.of(post(server + "/v1/tokens", "\"assets\":[" + names + "]").json().get("token").hex());
+      reply = post(server + "/v1/checks" + query, fields);
+      require(reply.status != 403, "the link's token is for another account");
+    }
+    return reply.json();
+  }
+
+  private record Reply(int status, String text) {
+    Json json() throws IOException {
+      if (status == 404 || status == 429 || status >= 500) {
+        throw new IOException("it answered " + status);
+      }
+      require(status != 401, Check.Failed.EXPIRED);
+      require(status == 200, status == 410 ? "that batch is no longer kept" : "the server answered " + status);
+      return Json.parse(text);
+    }
+  }
+
+  private Reply post(String url, String fields) throws IOException, InterruptedException {
+    String body = "{" + fields + token.map(it -> ",\"token\":\"" + Bytes.hex(it) + '"').orElse("") + "}";
     HttpRequest request;
     try {
-      request = HttpRequest.newBuilder(URI.create(server + "/v1/checks" + query)).POST(HttpRequest.BodyPublishers.ofString(body)).build();
+      request = HttpRequest.newBuilder(URI.create(url)).POST(HttpRequest.BodyPublishers.ofString(body)).build();
     } catch (IllegalArgumentException notAnAddress) {
       throw new Refused("the link has a faulty address");
     }
@@ -111,11 +137,7 @@ final class Checker {
                 }));
     try {
       int status = call.applyToEither(tooLarge, HttpResponse::statusCode).get(ANSWER_SECONDS, TimeUnit.SECONDS);
-      if (status == 404 || status == 429 || status >= 500) {
-        throw new IOException("it answered " + status);
-      }
-      require(status == 200, status == 410 ? "that batch is no longer kept" : "the server answered " + status);
-      return Json.parse(answer.toString(UTF_8));
+      return new Reply(status, answer.toString(UTF_8));
     } catch (ExecutionException | TimeoutException silence) {
       throw new IOException(String.valueOf(silence.getCause() == null ? silence : silence.getCause()));
     } finally {

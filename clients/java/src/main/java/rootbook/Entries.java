@@ -6,13 +6,10 @@ import static rootbook.Refused.require;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /** From an account, an asset and an amount to what the tree commits to (section 2 of the spec). */
 final class Entries {
@@ -66,13 +63,7 @@ final class Entries {
   }
 
   static byte[] proofKey(byte[] secret, byte[] account) {
-    try {
-      var mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(secret, "HmacSHA256"));
-      return mac.doFinal(account);
-    } catch (GeneralSecurityException impossible) {
-      throw new AssertionError("every Java has HMAC-SHA256", impossible);
-    }
+    return new Bytes().add(account).hmac(secret);
   }
 
   static byte[] nonce(byte[] proofKey, byte[] asset) {

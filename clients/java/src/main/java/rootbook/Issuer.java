@@ -15,6 +15,7 @@ import java.security.Signature;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -34,6 +35,7 @@ public final class Issuer {
 
   private final Path folder;
   private final List<String> urls;
+  private final boolean hasTokens;
   private volatile Certifier certifier;
 
   /**
@@ -44,16 +46,45 @@ public final class Issuer {
    * @param others more of them, to which the page turns if the first is down
    */
   public Issuer(Path folder, String url, String... others) throws IOException {
+    this(folder, Stream.concat(Stream.of(url), Stream.of(others)).map(it -> it.replaceAll("/+$", "")).toList(), false);
+  }
+
+  private Issuer(Path folder, List<String> urls, boolean hasTokens) throws IOException {
     this.folder = folder;
-    urls = Stream.concat(Stream.of(url), Stream.of(others)).map(it -> it.replaceAll("/+$", "")).toList();
+    this.urls = urls;
+    this.hasTokens = hasTokens;
     require(
         urls.stream().allMatch(PRIVATE_URL.asMatchPredicate()),
         "give an address such as https://proofs.example, with no # or ?");
     current();
   }
 
+  /**
+   * Keys and links have a token while the folder says that links expire. This one's always have, so a
+   * copy of the folder need not be made again when links begin to expire.
+   */
+  public Issuer withTokens() throws IOException {
+    return new Issuer(folder, urls, true);
+  }
+
   /** What {@code rootbook key} prints. Whoever has it can see all of the account's balances. */
   public String key(String account) throws IOException {
+    return token(account, List.of()).map(it -> "token=" + it + "&key=").orElse("") + credential(account);
+  }
+
+  private Optional<String> token(String account, List<String> assets) throws IOException {
+    if (!hasTokens && !Files.exists(folder.resolve("links-expire"))) {
+      return Optional.empty();
+    }
+    Certifier by = current();
+    byte[] name = Entries.account(account);
+    byte[] proofKey = Entries.proofKey(by.secret, name);
+    List<byte[]> tags =
+        assets.stream().map(Entries::asset).map(it -> Entries.tag(Entries.nonce(proofKey, it), it, name)).toList();
+    return Optional.of(Bytes.hex(Tokens.issue(by.secret, by.ledger, System.currentTimeMillis(), name, tags)));
+  }
+
+  private String credential(String account) throws IOException {
     Certifier by = current();
     byte[] name = Entries.account(account);
     byte[] proofKey = Entries.proofKey(by.secret, name);
@@ -77,8 +108,9 @@ public final class Issuer {
     for (String other : urls.subList(1, urls.size())) {
       link.append("&also=").append(URLEncoder.encode(other, UTF_8));
     }
+    token(account, names).ifPresent(it -> link.append("&token=").append(it));
     // Last, since a key that is cut or has a full stop added is no key.
-    return link.append("&key=").append(key(account)).toString();
+    return link.append("&key=").append(credential(account)).toString();
   }
 
   /** A process that outlives {@code retire --stolen} must stop using a key that may be stolen. */

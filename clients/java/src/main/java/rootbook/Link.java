@@ -14,7 +14,13 @@ import java.util.stream.Stream;
 
 /** A user's link, as clients/README.md gives it. No refusal quotes it, since it has the proof key. */
 record Link(
-    List<String> servers, String account, List<byte[]> assets, Optional<String> batch, byte[] proofKey, byte[] certificate) {
+    List<String> servers,
+    String account,
+    List<byte[]> assets,
+    Optional<String> batch,
+    Optional<byte[]> token,
+    byte[] proofKey,
+    byte[] certificate) {
 
   static Link parse(String text) {
     String[] halves = text.strip().split("#", 2);
@@ -46,7 +52,8 @@ record Link(
     byte[] credential = Bytes.fromHex(fields.get("key"));
     byte[] proofKey = new Cursor(credential, 'U').take(32);
     byte[] certificate = Arrays.copyOfRange(credential, 4 + 32, credential.length);
-    return new Link(servers, fields.get("account"), assets, batch, proofKey, certificate);
+    Optional<byte[]> token = Optional.ofNullable(fields.get("token")).map(Bytes::fromHex);
+    return new Link(servers, fields.get("account"), assets, batch, token, proofKey, certificate);
   }
 
   private static String decode(String text) {

@@ -99,6 +99,26 @@ class UsersTest {
     assertEquals(shown, trust.check(withSecond));
   }
 
+  @Test
+  void aLinkServesForItsOwnAccountUntilItExpires() throws Exception {
+    cluster.startAll();
+    Trust trust = Trust.load(cluster.folder.resolve("trust.json"));
+    String old = cluster.run("link -c c kim BTC");
+    var issuer = new Issuer(folder, old.substring(0, old.indexOf("/#")));
+    String early = issuer.withTokens().link("kim", "BTC");
+    cluster.run("links -c c --last 1hour");
+    String naming = issuer.link("kim").replace("&token", "&assets=BTC&token");
+    for (String link : List.of(early, issuer.link("kim", "BTC"), naming, cluster.run("link -c c kim BTC"))) {
+      assertEquals(Map.of("BTC", BigDecimal.TEN), assertInstanceOf(Check.Verified.class, trust.check(link)).balances());
+    }
+    cluster.run("prove -c c kim BTC --proof-key", issuer.key("kim"));
+    String mixed = old.replace("&key", "&" + issuer.key("lee").split("&")[0] + "&key");
+    assertEquals(new Check.Failed("the link's token is for another account"), trust.check(mixed));
+    assertTrue(assertInstanceOf(Check.Failed.class, trust.check(old)).hasExpired());
+    cluster.run("links -c c --last 1second");
+    Cluster.eventually("it expires", () -> trust.check(early) instanceof Check.Failed failed && failed.hasExpired());
+  }
+
   /** Passes on what the server at {@code url} answers, after an edit. */
   private static HttpServer relay(String url, AtomicReference<UnaryOperator<String>> edit) throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
