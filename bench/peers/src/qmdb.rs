@@ -15,10 +15,10 @@ use commonware_parallel::Rayon;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_runtime::tokio::{Config, Context, Runner};
 use commonware_runtime::{BLOB_PAGE_SIZE, Runner as _, Strategizer, Supervisor};
+use commonware_storage::journal::authenticated;
 use commonware_storage::journal::contiguous::fixed;
-use commonware_storage::merkle::{full, mmb};
+use commonware_storage::merkle::mmb;
 use commonware_storage::qmdb::any::batch::Slot;
-use commonware_storage::qmdb::floor::Proportional;
 use commonware_storage::qmdb::{any, current};
 use commonware_storage::translator::EightCap;
 use commonware_utils::sequence::FixedBytes;
@@ -70,14 +70,11 @@ pub fn with(
         let pages = (setup.entries as usize / 12 + (1 << 17)).try_into()?;
         let page_cache = CacheRef::new(page_size(BLOB_PAGE_SIZE), pages);
         let (items_per_blob, buffer) = (NZU64!(4_000_000), NZUsize!(2 << 20));
-        let merkle_config = full::Config {
-            journal_partition: "nodes".into(),
-            metadata_partition: "tree-metadata".into(),
-            items_per_blob,
-            write_buffer: buffer,
+        let merkle_config = authenticated::Config {
+            partition: "tree-metadata".into(),
             replay_buffer: buffer,
             strategy: context.strategy(setup.threads.try_into()?),
-            page_cache: page_cache.clone(),
+            resident_height: Default::default(),
         };
         let journal_config = fixed::Config {
             partition: "log".into(),
@@ -87,24 +84,22 @@ pub fn with(
             replay_buffer: buffer,
         };
         let mut system: Box<dyn System> = if variant == Variant::Any {
-            let config = any::FixedConfig {
-                merkle_config,
-                journal_config,
+            let config = any::Config {
+                merkle: merkle_config,
+                log: journal_config,
                 translator: EightCap,
-                init_cache: None,
                 init_buffer: buffer,
-                init_concurrency: (),
+                init_concurrency: NZUsize!(1),
             };
             Box::new(Qmdb::new(Any::init(context.child("db"), config, None).await?, variant))
         } else {
-            let config = current::FixedConfig {
-                merkle_config,
-                journal_config,
+            let config = current::Config {
+                merkle: merkle_config,
+                log: journal_config,
                 grafted_metadata_partition: "grafted-metadata".into(),
                 translator: EightCap,
-                init_cache: None,
                 init_buffer: buffer,
-                init_concurrency: (),
+                init_concurrency: NZUsize!(1),
             };
             Box::new(Qmdb::new(Current::init(context.child("db"), config, None).await?, variant))
         };
@@ -127,15 +122,15 @@ macro_rules! writes {
                 let names = Vec::from_iter(updates.iter().map(|update| Name::new(update.key)));
                 let values = updates.iter().map(|update| value(update).map(Value::new));
                 let hashed = if self.is_staged {
-                    let (_old, staged) = db.new_batch().stage(&Vec::from_iter(&names), &db).await?;
+                    let (staged, _old) = db.new_batch().stage(&Vec::from_iter(&names), &db).await?;
                     let slots = values.map(|value| value.map_or(Slot::Delete, Slot::Put)).collect();
-                    staged.merkleize(slots, Vec::new(), None, &db, &mut Proportional).await?
+                    staged.merkleize(slots, Vec::new(), &db).await?
                 } else {
                     let mut batch = db.new_batch();
                     for (name, value) in names.into_iter().zip(values) {
                         batch = batch.write(name, value);
                     }
-                    batch.merkleize(&db, None, &mut Proportional).await?
+                    batch.merkleize(&db).await?
                 };
                 black_box(hashed.root());
                 let root = start.elapsed();
@@ -163,7 +158,7 @@ impl System for Qmdb<Current> {
         let db = self.db.as_ref().context("an earlier call failed")?;
         self.runtime.block_on(async {
             for key in keys {
-                black_box(db.key_value_proof(Name::new(*key)).await?);
+                black_box(db.key_value_proof(&Name::new(*key)).await?);
             }
             Ok(())
         })
