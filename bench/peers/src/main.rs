@@ -4,6 +4,7 @@
 //! Durable means that the root is known and an `fsync` has covered all that recovery needs.
 
 mod firewood;
+#[cfg(feature = "jmt")]
 mod jmt;
 mod nomt;
 mod qmdb;
@@ -158,7 +159,10 @@ fn main() -> Result<()> {
         Name::Rootbook => run(&mut rootbook::open(&setup)?),
         Name::Nomt => run(&mut nomt::open(&setup)?),
         Name::Firewood => run(&mut firewood::open(&setup)?),
+        #[cfg(feature = "jmt")]
         Name::Jmt => run(&mut jmt::open(&setup)?),
+        #[cfg(not(feature = "jmt"))]
+        Name::Jmt => anyhow::bail!("this build lacks the feature `jmt`"),
         Name::Qmdb => qmdb::with(&setup, Variant::Staged, run),
         Name::QmdbPlain => qmdb::with(&setup, Variant::Plain, run),
         Name::QmdbAny => qmdb::with(&setup, Variant::Any, run),
