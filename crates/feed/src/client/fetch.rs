@@ -309,7 +309,9 @@ impl FeedClient {
         bytes: Bytes,
         digest: Digest,
     ) -> Result<Bytes, CallError> {
-        let is_small = bytes.len() <= self.0.settings.check_bytes;
+        // A job waits until replay has a thread to spare, and nothing is received meanwhile. So a slice of
+        // a flood is checked here, in under a millisecond.
+        let is_small = bytes.len() <= self.0.settings.check_bytes.saturating_mul(4);
         let check =
             move || expect(Digest::of(&bytes) == digest, "bytes fail their digest").map(|()| bytes);
         if is_small { check() } else { self.0.workers.run(Lane::Compute, check).await }
