@@ -215,6 +215,13 @@ impl<R: StoredRecord> Slice<R> {
         }
     }
 
+    /// No batch that is staged so far will be discarded.
+    pub fn keep_staged(&mut self) {
+        if let Engine::Leaves(leaves) = &mut self.tree {
+            leaves.keep_staged();
+        }
+    }
+
     pub fn discard_after(&mut self, batch: BatchNumber) {
         self.tree.discard_after(batch);
         self.slice_totals.truncate(batch.saturating_since(self.batch()).saturating_add(1) as usize);

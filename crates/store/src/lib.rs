@@ -88,7 +88,7 @@ pub use engine::{Choice, Engine};
 pub use error::{ApplyError, Damage, Error, Flaw};
 pub use leaves::{LeafHandle, LeafSettings, Leaves, Replayed};
 pub use load::{Loaded, Loader, SubtreeHasher};
-pub use log::{Log, Merger, Stored};
+pub use log::{Log, Merger, Stored, Unlogged};
 pub use reader::{Pinned, Reader};
 pub use rootbook_hash::Hashable;
 pub use scrub::Scrubber;

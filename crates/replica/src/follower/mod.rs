@@ -49,6 +49,7 @@ use crate::dispute::confirm;
 use crate::refit::only_crowded;
 use crate::replay::Mismatch;
 use crate::restore::{Duty, Goal, Sources};
+use crate::slice::Slice;
 use crate::totals::{RunningSum, StoredRecord};
 use crate::{Reader, Replica, RestoreError, Settings};
 
@@ -327,13 +328,16 @@ impl<R: StoredRecord> Follower<R> {
         let feed = self.feed.clone();
         let sources = Sources::new(&feed, None, R::FORM).skipping_if(self.kept_header.is_none());
         let totals_reader = self.accepted_totals.clone();
+        let upkeep = self.replica.upkeep.clone();
         let mut replayed = start.batch();
         loop {
             // A proof server's start ends only once it answers.
             let is_starting = self.kept_header.is_some() && metrics.start().is_running();
+            let staged_bytes = pending.bytes();
             // Falling behind is better than being killed for memory.
             let next = async {
                 reader.room().await;
+                upkeep.room_for_runs(staged_bytes).await;
                 if let Some(totals) = &totals_reader {
                     // No batch's totals may be dropped, since each is held against the reserves.
                     let _or_nobody_listens = totals.reserve_many(MAX_GROUP + 1).await;
@@ -403,9 +407,11 @@ impl<R: StoredRecord> Follower<R> {
                 metrics.start().end();
             }
             replayed = batch.number();
+            self.replica.slices.values_mut().for_each(Slice::keep_staged);
             let totals = self.held_totals(start.slices, info.clone());
             let audited = self.audited(&totals);
-            pending.push((Accepted { signed: info.signed(), ..start }, totals), audited, files);
+            let accepted = Accepted { signed: info.signed(), ..start };
+            pending.push((accepted, totals), batch.bytes(), audited, files);
             if let Some(outlet) = &mut self.outlet
                 && let Some(plain) = self.replica.made_plain(batch)
             {

@@ -17,6 +17,8 @@ pub type Replayed = (Accepted, BatchTotals);
 pub struct Pending {
     /// Oldest first.
     replayed: VecDeque<Replayed>,
+    /// The size of each one's delta.
+    sizes: VecDeque<u64>,
     /// On an open auditor of every slice, for the batches that no sync has taken yet.
     totals: Vec<BatchTotals>,
     /// The sync under way, and how many of the oldest it covers.
@@ -28,7 +30,18 @@ impl Pending {
         self.replayed.len() >= MAX_GROUP
     }
 
-    pub fn push(&mut self, replayed: Replayed, totals: Option<BatchTotals>, files: &Files) {
+    pub fn bytes(&self) -> u64 {
+        self.sizes.iter().sum()
+    }
+
+    pub fn push(
+        &mut self,
+        replayed: Replayed,
+        bytes: u64,
+        totals: Option<BatchTotals>,
+        files: &Files,
+    ) {
+        self.sizes.push_back(bytes);
         self.totals.extend(totals);
         self.replayed.push_back(replayed);
         self.start_sync(files);
@@ -43,6 +56,7 @@ impl Pending {
         }
         let (_, count) = self.syncing.take()?;
         let durable = self.replayed.drain(..count).collect();
+        self.sizes.drain(..count);
         self.start_sync(files);
         Some(durable)
     }

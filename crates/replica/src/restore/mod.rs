@@ -404,6 +404,7 @@ impl<R: StoredRecord> Restore<'_, R> {
                 self.sources.flush().await;
                 self.replica.reader.compaction().give_way().await;
             }
+            self.replica.upkeep.room_for_runs(0).await;
             let batch = match self.next_or_stopgap(&mut deltas).await {
                 Ok(batch) => batch,
                 Err(error) => {

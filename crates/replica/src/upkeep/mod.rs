@@ -11,15 +11,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rootbook_io::{Counter, Disk, Host, Lane, Workers};
 use rootbook_protocol::{AssetList, BatchNumber};
-use rootbook_store::{Compacted, Compactor, Error, Log, Merger, Saver, Scrubber};
+use rootbook_store::{Compacted, Compactor, Error, Log, Merger, Saver, Scrubber, Unlogged};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use self::schedule::Schedule;
 use crate::handle::Handle;
 use crate::totals::StoredRecord;
 use crate::{Reader, Settings};
+
+/// How often a writer that waits for the logs looks again.
+const LOGS_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 pub struct Upkeep<R>(Arc<Shared<R>>);
@@ -40,6 +43,8 @@ struct Shared<R> {
     /// Held through each step.
     jobs: Arc<tokio::sync::Mutex<Jobs<R>>>,
     saving: Arc<tokio::sync::Mutex<Saving>>,
+    /// Held while the logs are relieved.
+    relieving: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -88,6 +93,7 @@ impl<R: StoredRecord> Upkeep<R> {
             assets: Mutex::default(),
             jobs: Arc::new(jobs.into()),
             saving: Arc::default(),
+            relieving: Arc::default(),
         }))
     }
 
@@ -103,6 +109,30 @@ impl<R: StoredRecord> Upkeep<R> {
         if had_slices {
             drop(self.0.jobs.lock().await);
             drop(self.0.saving.lock().await);
+            drop(self.0.relieving.lock().await);
+        }
+    }
+
+    /// Returns once the runs that wait for the logs, and `staged_bytes` more, are within their memory.
+    /// That holds a writer to the disk's pace. Safe to cancel.
+    pub async fn room_for_runs(&self, staged_bytes: u64) {
+        loop {
+            let logs = self.0.sound_logs();
+            let unlogged = Unlogged::of(&logs, staged_bytes);
+            // A step appends too, but only between its merges, which take a second each.
+            if Unlogged::of(&logs, 0) > Unlogged::Small
+                && let Ok(alone) = self.0.relieving.clone().try_lock_owned()
+            {
+                let relieve = move || {
+                    Merger::relieve(&logs);
+                    drop(alone);
+                };
+                self.0.workers.spawn(Lane::Disk, Box::new(relieve));
+            }
+            if unlogged < Unlogged::Full {
+                return;
+            }
+            sleep(LOGS_PAUSE).await;
         }
     }
 

@@ -204,7 +204,6 @@ impl<R: Hashable> Leaves<R> {
             self.twins = self.held.known.len();
         }
         self.records_read = self.records_read.saturating_sub(RECORDS_READ_A_BATCH);
-        self.log.relieve();
         Ok(())
     }
 
@@ -247,6 +246,12 @@ impl<R: Hashable> Leaves<R> {
         let paths = R::paths(lanes, &found);
         let leaves = lanes.leaves(&paths, &R::value_hashes(lanes, &found, assets)?);
         self.held.learn(leaves.into_iter().zip(paths.into_iter().zip(found)))
+    }
+
+    /// Frees what undoing the staged versions would take, which is more than their records. To discard one
+    /// all the same damages the slice.
+    pub fn keep_staged(&mut self) {
+        self.staged.iter_mut().for_each(|staged| staged.undo = Vec::new());
     }
 
     /// Undoes every staged version after `batch`. Published ones stay.

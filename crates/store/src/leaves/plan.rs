@@ -47,9 +47,14 @@ impl Store {
         self.settings.memory_bytes() / 12 * 11
     }
 
-    /// The memory for the runs that wait to be logged.
+    /// What leaves take of it unless their buckets would otherwise be the largest.
+    fn ample_bytes(&self) -> u64 {
+        self.settings.memory_bytes() / 8 * 7
+    }
+
+    /// The memory for the runs that are staged, or wait to be logged.
     pub(crate) fn waiting_bytes(&self) -> u64 {
-        (self.settings.memory_bytes() / 64).min(MOST_WAITING_BYTES)
+        (self.settings.memory_bytes() / 96).min(MOST_WAITING_BYTES)
     }
 
     /// Learns what open entries take beside their buckets. A block is a fair sample, since paths
@@ -83,8 +88,11 @@ impl Store {
         let room = self.room_bytes();
         let held = self.slices_held;
 
-        if let Some(levels) = (coarsest..=finest).rfind(|&it| held * slice_bytes(it) <= room) {
-            let spare = room - held * slice_bytes(levels);
+        // Small buckets gain less than a page cache for the merges does, and room for a burst.
+        let room_for = |levels| if levels > coarsest + 1 { self.ample_bytes() } else { room };
+        let fits = |&levels: &u32| held * slice_bytes(levels) <= room_for(levels);
+        if let Some(levels) = (coarsest..=finest).rfind(fits) {
+            let spare = room_for(levels + 1).saturating_sub(held * slice_bytes(levels));
             let finer = if levels < finest { spare / (CELL_BYTES << levels) } else { 0 };
             let bytes = held * slice_bytes(levels) + finer * (CELL_BYTES << levels);
             return Some(Plan { slices: held, bytes, levels, finer });

@@ -7,13 +7,15 @@
 //! Merges come in *rounds*. A round first makes every log durable up to one batch, and its merges go
 //! no further. So whatever the crash, the files give all the slices at some one batch.
 
+use std::io::ErrorKind;
+
 use rootbook_hash::Hashable;
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchNumber;
 
 use super::format::checksum_of;
 use super::stored::Place;
-use super::{Log, Sizes};
+use super::{Log, SPARE_SEGMENTS, Sizes};
 use crate::error::UNREAD;
 use crate::segment::BLOCK_RECORDS;
 use crate::{Compacted, Damage, Error};
@@ -25,14 +27,41 @@ const STEPS_BETWEEN_ROUNDS: u64 = 64;
 const RUNS_A_CYCLE_BATCH: u64 = 8;
 /// However full the disk, the logs may grow to the segments over this.
 const LEAST_SHARE: u64 = 64;
+/// The runs of a round's slices stay in memory until their turn, so it has no more than this.
+const MOST_IN_A_ROUND: usize = 8;
+
+/// How the runs that are in memory stand to their share of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Unlogged {
+    Small,
+    /// The logs should be [relieved](Merger::relieve).
+    Large,
+    /// No batch should be taken.
+    Full,
+}
+
+impl Unlogged {
+    /// `staged_bytes` are those of runs that are yet to be published.
+    pub fn of<R: Hashable>(logs: &[Log<R>], staged_bytes: u64) -> Self {
+        let Some(first) = logs.first() else { return Self::Small };
+        let share = first.0.store.waiting_bytes();
+        match logs.iter().map(|log| log.sizes().due_bytes).sum::<u64>() + staged_bytes {
+            bytes if bytes > share => Self::Full,
+            bytes if bytes > share / 2 => Self::Large,
+            _ => Self::Small,
+        }
+    }
+}
 
 /// There is one for each store, on a background thread.
 #[derive(Default)]
 pub struct Merger {
     steps_since_round: u64,
-    /// The batch of the last round, and the slices that it has yet to merge.
+    /// The batch of the last round, and the slices that it has yet to merge, longest log first.
     round: BatchNumber,
     unmerged: Vec<usize>,
+    /// Whether a log did not take its runs at the last step.
+    was_refused: bool,
     is_stuck: bool,
     is_late: bool,
     scrubbed: Scrubbed,
@@ -60,30 +89,41 @@ impl Merger {
             *self = Self { scrubs: self.scrubs, ..Self::default() };
             return Ok(Compacted::default());
         };
-        let mut done = Compacted::default();
-        let mut failure = None;
-        let retained = logs.iter().map(|log| log.0.state.lock().oldest_retained());
-        let limit = retained.min().expect("there is a log");
         self.unmerged.retain(|&slice| logs.iter().any(|log| log.slice() == slice));
-        for log in logs.iter().filter(|log| !self.unmerged.contains(&log.slice())) {
-            let appended = log.append(limit).map(|bytes| done.bytes_written += bytes);
-            failure = failure.or(appended.err().map(|error| (log.slice(), error.into())));
-        }
-
         let (due, is_late) = due_for_merging(logs);
-        self.is_late = is_late;
+        self.is_late = is_late || (self.was_refused && !due.is_empty());
         self.steps_since_round += 1;
         let most_steps = STEPS_BETWEEN_ROUNDS.min(first.0.store.settings.fold_cycle_batches);
-        let is_refused = failure.is_some() && !due.is_empty();
-        if self.unmerged.is_empty()
-            && (is_late || is_refused || self.steps_since_round >= most_steps)
-        {
+        let begins_round =
+            self.unmerged.is_empty() && (self.is_late || self.steps_since_round >= most_steps);
+        if begins_round {
+            self.unmerged = due;
+        }
+        for log in logs {
+            log.0.state.lock().awaits_merge = self.unmerged.contains(&log.slice());
+        }
+
+        // Only now, so that no log of the round has been relieved past it.
+        let limit = oldest_retained(logs);
+        let mut done = Compacted::default();
+        let mut failure = None;
+        let mut refusal = None;
+        for log in logs.iter().filter(|log| begins_round || !log.awaits_merge()) {
+            match log.append(limit) {
+                Ok(bytes) => done.bytes_written += bytes,
+                Err(error) if error.kind() == ErrorKind::StorageFull => {
+                    refusal = refusal.or(Some((log.slice(), error.into())));
+                }
+                Err(error) => failure = failure.or(Some((log.slice(), error.into()))),
+            }
+        }
+        self.was_refused = refusal.is_some() || failure.is_some();
+        if begins_round {
             for log in logs {
                 failure = failure.or(log.sync().err().map(|error| (log.slice(), error.into())));
             }
             self.steps_since_round = 0;
             self.round = limit;
-            self.unmerged = due;
         }
 
         let at_once = workers.upkeep_threads().min(merges_that_fit(logs)).min(self.unmerged.len());
@@ -101,8 +141,24 @@ impl Merger {
                 Err(error) => failure = failure.or(Some((slice, error))),
             }
         }
-        self.is_stuck = failure.is_some() && is_short_of_memory(logs);
+        // Logs that have used up their room are nothing amiss, for as long as merges give it back.
+        let will_merge =
+            done.segments > 0 || (!begins_round && !due_for_merging(logs).0.is_empty());
+        let failure = failure.or(refusal.filter(|_| !will_merge));
+        self.is_stuck = failure.is_some() && Unlogged::of(logs, 0) == Unlogged::Full;
         failure.map_or(Ok(done), Err)
+    }
+
+    /// Appends what waits, beside a step that is busy. It waits for no merge, and leaves errors to a step.
+    pub fn relieve<R: Hashable>(logs: &[Log<R>]) {
+        let limit = oldest_retained(logs);
+        for log in logs {
+            if let Some(mut writing) = log.0.writing.try_lock()
+                && !log.awaits_merge()
+            {
+                let _ = log.append_with(&mut writing, limit);
+            }
+        }
     }
 
     /// Whether runs were over their memory at the last step, and the disk would not take them.
@@ -112,12 +168,12 @@ impl Merger {
 
     /// Whether the last step left merges due, so that the next should not wait for a batch.
     pub fn is_in_arrears(&self) -> bool {
-        !self.unmerged.is_empty()
+        self.is_late || !self.unmerged.is_empty()
     }
 
     /// Whether steps need as much right to the cores as batches have.
     pub fn is_behind<R: Hashable>(&self, logs: &[Log<R>]) -> bool {
-        self.is_late || is_short_of_memory(logs)
+        self.is_in_arrears() || Unlogged::of(logs, 0) > Unlogged::Small
     }
 
     /// Checks about `records` more records in the files, and stops early at the end of a pass.
@@ -175,9 +231,9 @@ impl Scrubbed {
     }
 }
 
-fn is_short_of_memory<R: Hashable>(logs: &[Log<R>]) -> bool {
-    let waiting: u64 = logs.iter().map(|log| log.sizes().due_bytes).sum();
-    logs.first().is_some_and(|first| waiting > first.0.store.waiting_bytes())
+fn oldest_retained<R: Hashable>(logs: &[Log<R>]) -> BatchNumber {
+    let retained = logs.iter().map(|log| log.0.state.lock().oldest_retained());
+    retained.min().unwrap_or(BatchNumber::GENESIS)
 }
 
 fn free_bytes<R>(logs: &[Log<R>]) -> u64 {
@@ -187,7 +243,7 @@ fn free_bytes<R>(logs: &[Log<R>]) -> u64 {
 /// A disk with little room still takes one at a time.
 fn merges_that_fit<R: Hashable>(logs: &[Log<R>]) -> usize {
     let largest = logs.iter().map(|log| log.sizes().segment_bytes).max().unwrap_or(0);
-    (free_bytes(logs) / (2 * largest).max(1)).max(1) as usize
+    (free_bytes(logs).saturating_sub(largest / 2) / largest.max(1)).max(1) as usize
 }
 
 /// The slices, longest log first, and whether they are too long to wait for the next round.
@@ -200,8 +256,9 @@ fn due_for_merging<R: Hashable>(logs: &[Log<R>]) -> (Vec<usize>, bool) {
     let segments: u64 = all().map(|sizes| sizes.segment_bytes).sum();
     let logged: u64 = all().map(|sizes| sizes.logged_bytes).sum();
     let largest = all().map(|sizes| sizes.segment_bytes).max().unwrap_or(0);
-    // A quarter of what the logs could have is left to the node's other files.
-    let room = free_bytes(logs).saturating_add(logged).saturating_sub(2 * largest) / 4 * 3;
+    // The rest of what the logs could have takes the batches that come during a round.
+    let room = free_bytes(logs).saturating_add(logged).saturating_sub(SPARE_SEGMENTS * largest);
+    let room = room / 5 * 4;
     // On a small ledger, a merge's syncs cost more than its bytes.
     let wanted = segments.max(settings.fold_cycle_changes.saturating_mul(R::BYTES as u64)) / 2;
     let allowed = room.clamp(segments / LEAST_SHARE, wanted);
@@ -217,5 +274,6 @@ fn due_for_merging<R: Hashable>(logs: &[Log<R>]) -> (Vec<usize>, bool) {
             due.push(log.slice());
         }
     }
+    due.truncate(MOST_IN_A_ROUND);
     (due, is_late)
 }

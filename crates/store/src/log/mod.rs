@@ -25,7 +25,7 @@ use rootbook_io::reached;
 use rootbook_protocol::BatchNumber;
 
 use format::{HEAD_BYTES, PREAMBLE, file_name};
-pub use merger::Merger;
+pub use merger::{Merger, Unlogged};
 use stored::Place;
 pub use stored::{Run, Stored};
 
@@ -34,6 +34,9 @@ use crate::{Error, Store};
 
 /// Writing out starts for whole stretches of this size, so that no page is written twice.
 const WRITEBACK_BYTES: u64 = 1 << 20;
+/// Only a merge gives the logs' space back, so they leave room for this many segments: two that are
+/// being written, and one for the node's other files.
+const SPARE_SEGMENTS: u64 = 3;
 
 /// A handle on a slice's segment and log. Cloning it is cheap.
 #[derive(Clone)]
@@ -53,6 +56,8 @@ struct State<R> {
     written: Stored<R>,
     waiting: VecDeque<Run>,
     newest: BatchNumber,
+    /// Whether a round has yet to merge it. Until then the file may not pass the round's batch.
+    awaits_merge: bool,
 }
 
 #[derive(Default)]
@@ -90,7 +95,7 @@ impl<R: Hashable> Log<R> {
         let newest = written.batch();
         let logged = written.runs.partition_point(|run| matches!(run.place, Place::Logged(_)));
         let waiting = written.runs.split_off(logged).into();
-        let state = Mutex::new(State { written, waiting, newest });
+        let state = Mutex::new(State { written, waiting, newest, awaits_merge: false });
         // An earlier process may not have synced what it wrote.
         let writing = Mutex::new(Writing { has_unsynced_runs: true, has_synced_name: false });
         Self(Arc::new(Shared { store, slice, state, writing }))
@@ -135,18 +140,17 @@ impl<R: Hashable> Log<R> {
         }
     }
 
-    /// Appends the waiting runs now, if they are over their share of the memory. That holds a writer
-    /// to the disk's pace.
-    pub(crate) fn relieve(&self) {
-        if self.sizes().due_bytes > 2 * self.0.store.waiting_bytes() / self.0.store.slices_held {
-            let _or_the_merger_reports_it = self.append(BatchNumber::MAX);
-        }
+    fn awaits_merge(&self) -> bool {
+        self.0.state.lock().awaits_merge
     }
 
     /// Appends the runs that are due up to batch `limit`, and returns their size. After an error
     /// they still wait.
     pub fn append(&self, limit: BatchNumber) -> io::Result<u64> {
-        let mut writing = self.0.writing.lock();
+        self.append_with(&mut self.0.writing.lock(), limit)
+    }
+
+    fn append_with(&self, writing: &mut Writing, limit: BatchNumber) -> io::Result<u64> {
         let (mut due, file, start, segment_bytes) = {
             let state = self.0.state.lock();
             let Stored { file, end, piece, .. } = &state.written;
@@ -155,9 +159,8 @@ impl<R: Hashable> Log<R> {
         let Some(last) = due.last().map(|run| run.head.batch) else { return Ok(0) };
         due.retain(|run| run.head.count > 0 || run.head.batch == last);
         let disk = &self.0.store.disk;
-        // Only a merge gives the logs' space back, so they leave it room.
         let record_bytes: u64 = due.iter().map(|run| run.head.record_bytes::<R>()).sum();
-        if disk.free_bytes()? < 2 * segment_bytes + record_bytes {
+        if disk.free_bytes()? < SPARE_SEGMENTS * segment_bytes + record_bytes {
             return Err(ErrorKind::StorageFull.into());
         }
         let file = match file {
@@ -216,7 +219,8 @@ impl<R: Hashable> Log<R> {
     pub fn merge(&self, limit: BatchNumber) -> Result<u64, Error> {
         let _alone = self.0.writing.lock();
         let old = {
-            let state = self.0.state.lock();
+            let mut state = self.0.state.lock();
+            state.awaits_merge = false;
             let mut stored = state.written.clone();
             stored.runs.extend(state.due(limit).cloned());
             stored

@@ -10,7 +10,9 @@ use rootbook_io::{Aftermath, Disk, DiskFault, Entropy, Host, Lane, MemoryDisk};
 use rootbook_protocol::{
     Amount, BatchNumber, BlindRecord, Form, OpenRecord, Path, Subtree, sha256,
 };
-use rootbook_store::{Choice, Engine, Error, LeafSettings, Leaves, Log, Merger, Replayed, Store};
+use rootbook_store::{
+    Choice, Engine, Error, LeafSettings, Leaves, Log, Merger, Replayed, Store, Unlogged,
+};
 
 use crate::rig::*;
 
@@ -406,51 +408,160 @@ fn harshest_seed() -> u64 {
     (0..).find(loses_all).unwrap()
 }
 
-/// The bytes written for each byte changed, and the most that the disk held over the segments.
-fn steady_writes(capacity_share: Option<f64>) -> (f64, f64) {
-    let rng = &mut rng(3);
-    let keys = keys(rng, 32_000);
-    let mut setup = Setup::new(4, 4, 1);
-    setup.settings.fold_cycle_batches = 1000;
-    setup.settings.fold_cycle_changes = 0;
-    let disk = MemoryDisk::new();
-    let host = Host::inline(disk.clone());
-    drop(Rig::on(Arc::new(disk.clone()), &setup, keys.iter().map(|&key| BlindRecord::new(key, 9))));
-    let segments = disk.used_bytes() as f64;
-    disk.set_capacity(capacity_share.map(|share| (share * segments) as u64));
-    let store = store(&setup, &disk, &host, (32, FULL));
-    let mut slices =
-        Vec::from_iter((0..16).map(|slice| match open(&store, slice, Choice::Best).0 {
-            Engine::Leaves(leaves) => leaves,
-            Engine::Records(_) => panic!("it is held as leaves"),
-        }));
-    let logs = Vec::from_iter(slices.iter().map(|slice| slice.handle().log));
-    let mut merger = Merger::default();
-    let mut subtrees = Vec::new();
-    let (mut changed, mut written, mut most) = (0, 0, 0);
-    for batch in 0..600 {
-        let delta = by_path(updates::<BlindRecord>(rng, &keys, 500, 0.0));
-        for (number, slice) in slices.iter_mut().enumerate() {
-            apply(slice, &share(setup.slicing(), number, &delta)).unwrap();
+/// Sixteen slices of leaves on one disk, which take uniform batches.
+struct Flood {
+    rng: StdRng,
+    keys: Vec<[u8; 32]>,
+    setup: Setup,
+    disk: MemoryDisk,
+    host: Host,
+    segment_bytes: f64,
+    slices: Vec<Leaves<BlindRecord>>,
+    logs: Vec<Log<BlindRecord>>,
+    merger: Merger,
+    /// After each batch.
+    subtrees: Vec<Vec<Subtree>>,
+}
+
+impl Flood {
+    /// The disk holds `capacity_share` times the segments.
+    fn new(capacity_share: Option<f64>, memory_mib: u64) -> Self {
+        let mut rng = rng(3);
+        let keys = keys(&mut rng, 32_000);
+        let mut setup = Setup::new(4, 4, 1);
+        setup.settings.fold_cycle_batches = 1000;
+        setup.settings.fold_cycle_changes = 0;
+        setup.settings.memory_mib = memory_mib;
+        let disk = MemoryDisk::new();
+        let host = Host::inline(disk.clone());
+        drop(Rig::on(
+            Arc::new(disk.clone()),
+            &setup,
+            keys.iter().map(|&key| BlindRecord::new(key, 9)),
+        ));
+        let segment_bytes = disk.used_bytes() as f64;
+        disk.set_capacity(capacity_share.map(|share| (share * segment_bytes) as u64));
+        let store = store(&setup, &disk, &host, (32, FULL));
+        let slices =
+            Vec::from_iter((0..16).map(|slice| match open(&store, slice, Choice::Best).0 {
+                Engine::Leaves(leaves) => *leaves,
+                Engine::Records(_) => panic!("it is held as leaves"),
+            }));
+        let logs = Vec::from_iter(slices.iter().map(|slice| slice.handle().log));
+        let merger = Merger::default();
+        Self {
+            rng,
+            keys,
+            setup,
+            disk,
+            host,
+            segment_bytes,
+            slices,
+            logs,
+            merger,
+            subtrees: Vec::new(),
+        }
+    }
+
+    /// Returns its bytes.
+    fn batch(&mut self) -> usize {
+        let delta = by_path(updates::<BlindRecord>(&mut self.rng, &self.keys, 500, 0.0));
+        for (number, slice) in self.slices.iter_mut().enumerate() {
+            apply(slice, &share(self.setup.slicing(), number, &delta)).unwrap();
             slice.publish();
         }
-        subtrees.push(Vec::from_iter(slices.iter().map(|slice| slice.subtree())));
-        let done = merger.step(&logs, &*host.workers, Lane::Upkeep).unwrap();
-        most = most.max(disk.used_bytes());
-        if batch >= 300 {
-            changed += 64 * delta.len();
-            written += done.bytes_written;
+        self.subtrees.push(Vec::from_iter(self.slices.iter().map(Leaves::subtree)));
+        64 * delta.len()
+    }
+
+    /// Returns the bytes written.
+    fn step(&mut self) -> u64 {
+        self.merger.step(&self.logs, &*self.host.workers, Lane::Upkeep).unwrap().bytes_written
+    }
+
+    fn assert_a_power_cut_leaves_one_batch(&self) {
+        let store =
+            store(&self.setup, &self.disk.power_cut(harshest_seed()), &self.host, (32, FULL));
+        let stored =
+            Vec::from_iter((0..16).map(|slice| store.stored::<BlindRecord>(slice).unwrap()));
+        let common = stored.iter().map(|it| it.batch()).min().unwrap();
+        for (slice, stored) in stored.into_iter().enumerate() {
+            let stored = stored.up_to(common).expect("no merge has passed a log's synced end");
+            let records = stored.replayed(&ASSETS).unwrap();
+            assert_eq!(records.subtree(), self.subtrees[common.0 as usize - 1][slice]);
         }
     }
-    let store = self::store(&setup, &disk.power_cut(harshest_seed()), &host, (32, FULL));
-    let stored = Vec::from_iter((0..16).map(|slice| store.stored::<BlindRecord>(slice).unwrap()));
-    let common = stored.iter().map(|it| it.batch()).min().unwrap();
-    for (slice, stored) in stored.into_iter().enumerate() {
-        let stored = stored.up_to(common).expect("no merge has passed a log's synced end");
-        let records = stored.replayed(&ASSETS).unwrap();
-        assert_eq!(records.subtree(), subtrees[common.0 as usize - 1][slice]);
+}
+
+/// The bytes written for each byte changed, and the most that the disk held over the segments.
+fn steady_writes(capacity_share: Option<f64>) -> (f64, f64) {
+    let mut flood = Flood::new(capacity_share, 0);
+    let (mut changed, mut written, mut most) = (0, 0, 0);
+    for batch in 0..600 {
+        let batch_bytes = flood.batch();
+        let step_bytes = flood.step();
+        most = most.max(flood.disk.used_bytes());
+        if batch >= 300 {
+            changed += batch_bytes;
+            written += step_bytes;
+        }
     }
-    (written as f64 / changed as f64, most as f64 / segments)
+    flood.assert_a_power_cut_leaves_one_batch();
+    (written as f64 / changed as f64, most as f64 / flood.segment_bytes)
+}
+
+/// Logs that had used up their room once counted as a failing disk, and merges then came with a pause
+/// between any two.
+#[test]
+fn batches_that_outrun_the_merges_on_a_small_disk_wait_for_them_and_nothing_fails() {
+    let mut flood = Flood::new(Some(1.4), 24);
+    let mut waits = 0;
+    for _ in 0..100 {
+        for _ in 0..6 {
+            flood.batch();
+            Merger::relieve(&flood.logs);
+        }
+        flood.step();
+        for steps in 0.. {
+            if Unlogged::of(&flood.logs, 0) < Unlogged::Full {
+                break;
+            }
+            assert!(steps < 16 && flood.merger.is_behind(&flood.logs));
+            waits += 1;
+            flood.step();
+        }
+    }
+    assert!(waits > 10, "{waits}");
+}
+
+#[test]
+fn a_log_is_not_relieved_past_the_round_that_has_yet_to_merge_it() {
+    for steps in 1..5 {
+        let mut flood = Flood::new(None, 0);
+        (0..60).for_each(|_| _ = flood.batch());
+        for _ in 0..steps {
+            flood.step();
+            flood.batch();
+            Merger::relieve(&flood.logs);
+        }
+        assert!(flood.merger.is_in_arrears());
+        assert!(flood.logs.iter().any(|log| log.written_batch() == 60 + steps));
+        flood.assert_a_power_cut_leaves_one_batch();
+    }
+}
+
+#[test]
+fn a_version_that_is_kept_stays_under_one_that_is_discarded_and_cannot_itself_be() {
+    let keys = keys(&mut rng(8), 3);
+    let [first, second, third] = [0, 1, 2].map(|at| vec![BlindRecord::new(keys[at], 1)]);
+    let mut pair = Pair::new((32, FULL), first);
+    pair.stage(second);
+    pair.leaves.keep_staged();
+    pair.stage(third.clone());
+    pair.discard_after(BatchNumber(1));
+    pair.stage(third.clone());
+    pair.leaves.discard_after(BatchNumber(0));
+    assert!(matches!(apply(&mut pair.leaves, &third), Err(Error::Damaged(_))));
 }
 
 #[test]
