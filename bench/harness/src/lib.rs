@@ -1,6 +1,7 @@
 //! What the engine's benchmark and the comparison with its peers have in common.
 
 pub mod allocator;
+pub mod disk;
 pub mod measure;
 pub mod rootbook;
 

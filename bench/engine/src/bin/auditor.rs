@@ -19,10 +19,11 @@ use rootbook_io::{Lane, OsDisk, SystemEntropy, Threads, Workers};
 use rootbook_protocol::{
     Amount, AssetList, BatchNumber, BlindRecord, OpenRecord, Path, Slicing, Tag, ValueHash,
 };
-use rootbook_store::{Choice, Compactor, Engine, LeafSettings, Merger, Settings, Store};
+use rootbook_store::{Choice, Compactor, Engine, LeafSettings, Merger, Settings, Store, Unlogged};
 use serde_json::json;
 
 const ASSETS: u64 = 200;
+const LOGS_PAUSE: Duration = Duration::from_millis(20);
 const UPKEEP_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Parser)]
@@ -46,6 +47,10 @@ struct Args {
     records: bool,
     #[arg(long, default_value_t = 0)]
     memory_mib: u64,
+    /// A control group's limit file, which is set to that memory for the timed batches. The script
+    /// `capped` passes it. The disk's limit is then measured too.
+    #[arg(long)]
+    cap: Option<PathBuf>,
     #[arg(long, default_value_t = 4)]
     threads: usize,
     /// Where the data goes. It is removed afterwards.
@@ -214,11 +219,18 @@ fn run<R: Made>(args: &Args) -> Result<()> {
     let mut changes = 0;
     let mut batches = || {
         for batch in 0..args.warm_up + args.batches {
+            if let Some(limit) = args.cap.as_ref().filter(|_| batch == args.warm_up) {
+                std::fs::write(limit, (args.memory_mib << 20).to_string())?;
+            }
             let start = Cost::so_far();
             let before_drawing = thread_cpu();
             let delta = dealt(slicing, draw::<R>(args, batch));
             let drawn = thread_cpu() - before_drawing;
             let began = Instant::now();
+            while Unlogged::of(&logs, 0) == Unlogged::Full {
+                Merger::relieve(&logs);
+                std::thread::sleep(LOGS_PAUSE);
+            }
             let applied = workers.map(engines.iter_mut().zip(&delta), |(engine, records)| {
                 let before = thread_cpu();
                 commit(engine, &assets, records).map(|()| thread_cpu() - before)
@@ -252,10 +264,18 @@ fn run<R: Made>(args: &Args) -> Result<()> {
         "memory_mb": memory_mb(),
         "cpu_ns": each(cost.cpu - drawing),
         "applying_ns": each(applying),
+        "changes_per_s": (changes as f64 / times.iter().sum::<Duration>().as_secs_f64()) as u64,
+        "read_bytes": cost.read_bytes as usize / changes,
         "written_bytes": cost.written_bytes as usize / changes,
         "batch_p50_ms": percentile(times.iter().copied(), 50),
         "batch_worst_ms": percentile(times, 100),
     });
+    if let Some(limit) = &args.cap {
+        let segment = |slice| folder.path().join(Store::file_name(slice));
+        let segments = Vec::from_iter((0..slicing.count()).map(segment));
+        report["disk_reads_per_s"] = json!(bench_harness::disk::random_reads_per_s(&segments)?);
+        std::fs::write(limit, "-1")?;
+    }
     logs.iter().try_for_each(|log| log.append(BatchNumber::MAX).map(drop))?;
     Compactor::default().compact_all(&readers, BatchNumber::MAX).map_err(|(_, error)| error)?;
     drop((readers, logs));
