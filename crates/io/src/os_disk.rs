@@ -221,6 +221,16 @@ impl Disk for OsDisk {
 
 pub struct OsFile(pub Named);
 
+#[cfg(target_os = "linux")]
+impl OsFile {
+    fn advise(&self, offset: u64, length: u64, advice: rustix::fs::Advice) {
+        // A length of zero would mean the whole rest of the file.
+        if let Some(length) = std::num::NonZero::new(length) {
+            let _best_effort = rustix::fs::fadvise(&self.0.handle, offset, Some(length), advice);
+        }
+    }
+}
+
 impl File for OsFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.0.handle.read_exact_at(buffer, offset)
@@ -228,11 +238,12 @@ impl File for OsFile {
 
     #[cfg(target_os = "linux")]
     fn start_reading(&self, offset: u64, length: u64) {
-        // A length of zero would mean the whole rest of the file.
-        if let Some(length) = std::num::NonZero::new(length) {
-            let advice = rustix::fs::Advice::WillNeed;
-            let _best_effort = rustix::fs::fadvise(&self.0.handle, offset, Some(length), advice);
-        }
+        self.advise(offset, length, rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn stop_caching(&self, offset: u64, length: u64) {
+        self.advise(offset, length, rustix::fs::Advice::DontNeed);
     }
 
     #[cfg(target_os = "linux")]

@@ -24,6 +24,9 @@ const COARSEST_BUCKET: u64 = 40;
 /// A slice that stays on the disk is left the memory of one that is held, over this.
 const DISK_SHARE: u64 = 4;
 const MOST_ENTRIES: u64 = 1 << 29;
+/// For each change of the largest batch: about sixteen batches that are read ahead, staged or waiting, with
+/// what the allocator keeps, and as much again for sockets and the files being written.
+const BYTES_A_CHANGE_UNDER_WAY: u64 = 2048;
 const MOST_WAITING_BYTES: u64 = 256 << 20;
 
 /// For slices of one size.
@@ -44,12 +47,20 @@ impl Store {
 
     /// The rest is for the batches and merges under way, and the role. No page cache is needed.
     fn room_bytes(&self) -> u64 {
-        self.settings.memory_bytes() / 12 * 11
+        let memory = self.settings.memory_bytes();
+        let for_batches = self.settings.largest_batch.saturating_mul(BYTES_A_CHANGE_UNDER_WAY);
+        memory - for_batches.clamp(memory / 12, memory / 4)
+    }
+
+    /// Whether the files of slices of `count` entries are more than the memory that leaves spare.
+    pub(crate) fn outgrows_the_cache<R: Hashable>(&self, count: u64) -> bool {
+        let file_bytes = self.slices_held * count * R::BYTES as u64;
+        self.plan::<R>(count).is_some_and(|plan| plan.bytes + file_bytes > self.room_bytes())
     }
 
     /// What leaves take of it unless their buckets would otherwise be the largest.
     fn ample_bytes(&self) -> u64 {
-        self.settings.memory_bytes() / 8 * 7
+        self.room_bytes().min(self.settings.memory_bytes() / 8 * 7)
     }
 
     /// The memory for the runs that are staged, or wait to be logged.

@@ -261,6 +261,8 @@ impl<R: Hashable> Stored<R> {
         reached!("store: a log is merged into its segment");
         store.drop_log(slice);
         store.sample_amounts(&piece);
-        Ok(Self::of(store, piece))
+        let merged = Self::of(store, piece);
+        merged.leave_the_cache();
+        Ok(merged)
     }
 }

@@ -65,11 +65,21 @@ impl<R: Hashable> Stored<R> {
             }
             is_left = segment.refill(self)?;
         }
+        self.leave_the_cache();
         if changed.is_continue() && count != self.count() {
             let slice = self.store.prefix(self.piece.slice());
             return Err(Damage::in_memory(slice, "the log does not fit the segment").into());
         }
         Ok(())
+    }
+
+    /// Files that the page cache cannot keep would only fill it. The kernel must then clear and compact
+    /// memory for each huge page of the leaves, or give them small ones.
+    pub(super) fn leave_the_cache(&self) {
+        if self.store.outgrows_the_cache::<R>(self.piece.count()) {
+            self.piece.stop_caching_before(self.piece.count() as usize);
+            self.file.iter().for_each(|file| file.stop_caching(0, self.end.offset));
+        }
     }
 
     /// Likewise the last change to each path in the runs.
@@ -196,6 +206,9 @@ impl<R: Hashable> SegmentCursor<R> {
             let start = if self.next == 0 { 0 } else { self.next + READ_AHEAD_RECORDS };
             let end = self.next + 2 * READ_AHEAD_RECORDS;
             piece.start_reading(std::iter::once(start.min(count)..end.min(count)));
+            if store.outgrows_the_cache::<R>(piece.count()) {
+                piece.stop_caching_before(self.next);
+            }
         }
         self.held.decode(store.lanes, &piece.encoded(self.next as u64, BLOCK_RECORDS)?);
         self.next += self.held.len();

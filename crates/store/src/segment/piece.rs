@@ -141,6 +141,11 @@ impl<R: Record> Piece<R> {
         }
     }
 
+    /// Lets the page cache drop all that comes before a `record`.
+    pub(crate) fn stop_caching_before(&self, record: usize) {
+        self.file.stop_caching(0, self.layout.offset_of(record) as u64);
+    }
+
     /// Reads runs of records from the file itself, and joins them.
     pub(crate) fn copy_unchecked(
         &self,

@@ -577,6 +577,7 @@ fn slices_that_do_not_fit_keep_their_records_and_the_rest_stay_within_the_memory
     let disk = MemoryDisk::new();
     let host = Host::inline(disk.clone());
     let mut setup = Setup::new(3, 4, 1);
+    setup.settings.largest_batch = 10;
     let genesis = keys(&mut rng(4), 120_000).into_iter().map(|key| BlindRecord::new(key, 1));
     drop(Rig::on(Arc::new(disk.clone()), &setup, genesis));
     let held = [1, 3, 4, 5, 6, 7, 0].map(|memory_mib| {
@@ -592,6 +593,11 @@ fn slices_that_do_not_fit_keep_their_records_and_the_rest_stay_within_the_memory
         bytes.len()
     });
     assert_eq!(held, [0, 2, 4, 5, 7, 8, 8]);
+
+    setup.settings.largest_batch = 1000;
+    setup.settings.memory_mib = 7;
+    let store = store(&setup, &disk, &host, (32, FULL));
+    assert!(!store.prefers_leaves::<BlindRecord>(7), "large batches need the last slice's memory");
 }
 
 #[test]
