@@ -23,8 +23,15 @@ const MOST_FETCHES: usize = 1024;
 /// Fetched batches are kept for their other slices, and for readers who are close behind.
 const FETCHED_BYTES: u64 = 64 << 20;
 /// How far ahead of a stream they are fetched, which hides the store's round trips.
-const AHEAD_BYTES: u64 = FETCHED_BYTES / 3;
 const AHEAD_BATCHES: u64 = 16;
+/// Large batches that were fetched one at a time would come more slowly than the ledger makes them. So
+/// there is room for some of those, up to a limit.
+const LARGE_AHEAD_BATCHES: u64 = 3;
+const LARGE_FETCHED_BYTES: u64 = 384 << 20;
+
+fn room_bytes(held: &Held) -> u64 {
+    (2 * LARGE_AHEAD_BATCHES * held.memory_bytes).clamp(FETCHED_BYTES, LARGE_FETCHED_BYTES)
+}
 
 type Fetch = Shared<BoxFuture<'static, Result<Arc<Held>, Lack>>>;
 
@@ -66,7 +73,7 @@ struct Fetches {
 impl Fetches {
     fn keep(&mut self, held: &Arc<Held>) {
         self.bytes += held.memory_bytes;
-        while self.bytes > FETCHED_BYTES
+        while self.bytes > room_bytes(held)
             && let Some(oldest) = self.order.pop_front()
         {
             self.bytes -= self.done.remove(&oldest).map_or(0, |it| it.memory_bytes);
@@ -139,7 +146,7 @@ impl BatchSource {
         if !self.archive.lacks(batch) {
             return first;
         }
-        let end = batch + 1 + (AHEAD_BYTES / held.memory_bytes).min(AHEAD_BATCHES);
+        let end = batch + 1 + (room_bytes(held) / 2 / held.memory_bytes).min(AHEAD_BATCHES);
         let ahead = BatchNumber::each(first.max(batch + 1)..end);
         for later in ahead.filter(|&later| self.archive.lacks(later)) {
             let _it_goes_on_unwatched = self.fetch(later, Wanted::Whole);
