@@ -95,8 +95,14 @@ impl PublishedBatches {
     }
 
     /// If it is not known how far the store reaches, all that is here stays.
-    pub fn keep_unstored(&self, stored: Option<BatchNumber>) {
-        let first = stored.map(|batch| batch + 1).or_else(|| self.archive.oldest());
+    ///
+    /// A start looks for every batch since the last block again. Those that an earlier process
+    /// `had_stored` and dropped are not fetched back meanwhile.
+    pub fn keep_unstored(&self, stored: Option<BatchNumber>, had_stored: Option<BatchNumber>) {
+        let oldest = self.archive.oldest();
+        let undropped = had_stored.map(|batch| batch + 1).min(oldest);
+        let first = stored.map(|batch| batch + 1).max(undropped.filter(|_| stored.is_some()));
+        let first = first.or(oldest);
         self.move_floor(|floors| floors.unstored = first);
     }
 

@@ -28,17 +28,18 @@ pub async fn watch(node: &Node) -> Infallible {
     let note = QueueNote::read(&node.host, QUEUED_AFTER).await;
     let at_start = note.batch().or(node.history.archive.head().map(|head| head.batch()));
     let queued_after = Mutex::new(at_start);
+    let earlier = QueueNote::read(&node.host, STORED_EARLIER).await;
+    node.stored.presume(earlier.batch());
+    let had_stored = earlier.batch();
     tokio::select! {
         biased;
-        never = measure(node, &queued_after) => never,
+        never = measure(node, &queued_after, had_stored) => never,
         never = tend_disk(node, note, &queued_after) => never,
-        never = note_stored(node) => never,
+        never = note_stored(node, earlier) => never,
     }
 }
 
-async fn note_stored(node: &Node) -> Infallible {
-    let mut note = QueueNote::read(&node.host, STORED_EARLIER).await;
-    node.stored.presume(note.batch());
+async fn note_stored(node: &Node, mut note: QueueNote<'_>) -> Infallible {
     loop {
         sleep(NOTING_PERIOD).await;
         note.set(node.stored.batch().or(node.stored.standing().presumed)).await;
@@ -66,7 +67,11 @@ async fn tend_disk(
     }
 }
 
-async fn measure(node: &Node, beginning: &Mutex<Option<BatchNumber>>) -> Infallible {
+async fn measure(
+    node: &Node,
+    beginning: &Mutex<Option<BatchNumber>>,
+    mut had_stored: Option<BatchNumber>,
+) -> Infallible {
     let metrics = &node.host.metrics;
     let bytes_gauge = metrics.gauge("unstored_bytes", "Deltas that wait for the store");
     let stall_gauge =
@@ -83,7 +88,9 @@ async fn measure(node: &Node, beginning: &Mutex<Option<BatchNumber>>) -> Infalli
     let mut moved_at = Instant::now();
     loop {
         let stored = *changes.borrow_and_update();
-        node.history.keep_unstored(stored);
+        // From then on `stored` falls only if the store has lost something.
+        had_stored.take_if(|batch| stored >= Some(*batch));
+        node.history.keep_unstored(stored, had_stored);
         if stored > queued_after || stored >= newest() {
             moved_at = Instant::now();
         }

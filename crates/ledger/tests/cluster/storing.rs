@@ -207,6 +207,23 @@ async fn a_new_disk_fetches_a_queue_that_has_more_files_than_a_cache() {
     assert!(cached(&cluster, 0) >= 4200, "it has {}", cached(&cluster, 0));
 }
 
+/// It once did, for every batch since the last block, and was not ready until it had them.
+#[tokio::test(start_paused = true)]
+async fn a_start_fetches_back_none_of_the_deltas_that_it_had_stored_and_dropped() {
+    let (mut cluster, store) = start(Cluster::found(3)).await;
+    cluster.trade(60).await;
+    expect_all_stored(&cluster, &store).await;
+    sleep(40 * SECOND).await;
+    assert!(cached(&cluster, 0) < 20);
+    store.set_store_faults(slow(SECOND / 10));
+    cluster.kill(0);
+    cluster.boot(0);
+    until_stored(&cluster, 0).await;
+    sleep(10 * SECOND).await;
+    let metrics = Metrics::encode(&[&cluster.machines[0].metrics]);
+    assert!(metrics.contains("rootbook_archive_repaired_batches_total 0\n"), "{metrics}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_store_that_is_put_back_is_filled_again_from_the_cache() {
     for batches_meanwhile in [0, 5] {
