@@ -26,6 +26,7 @@ const LARGE_BUCKET: u64 = 32;
 const LARGEST_BUCKET: u64 = 512;
 /// About what the [caches](crate::cache) hold while a step saves them.
 const SAVING_BYTES: u64 = 16 << 20;
+const LARGE_SLICE_BYTES: u64 = 12 << 20;
 const INDEX_CELL_BYTES: u64 = 8;
 /// No cell with this few entries is an overflow cell.
 const LEAST_MAX_BUCKET: u64 = 256;
@@ -56,6 +57,8 @@ pub struct Budget {
     pub changes_in_a_cycle: u64,
     /// Past this, the store's changes spill to the disk. Only a window that needs more gets there.
     pub overlay_bytes: u64,
+    /// Whether a slice is so large that the unused ends of large [chunks](crate::overlay) are no loss.
+    pub has_large_chunks: bool,
     /// Whether segments will mostly be out of the page cache.
     pub is_cold: bool,
     /// The memory that this takes, if that is more than there is.
@@ -154,15 +157,17 @@ impl Budget {
         let is_short = needed.saturating_add(least_bytes) > heap;
         let needed = (needed / 5 * 8).min(needed.saturating_add(wanted_bytes) / 3 * 4);
         let entries = load.entries / load.slices;
+        let overlay_bytes = with_cache
+            .saturating_sub(load.tree_bytes(levels) + undo_bytes + SAVING_BYTES.min(memory / 8))
+            .max(memory / 8);
         Self {
             entries,
             levels,
             max_bucket: (LEAST_MAX_BUCKET + 4 * (entries >> levels)) as usize,
             undo_bytes: undo_bytes / undos.max(1) / load.slices,
             changes_in_a_cycle: affordable.clamp(1, thrifty),
-            overlay_bytes: with_cache
-                .saturating_sub(load.tree_bytes(levels) + undo_bytes + SAVING_BYTES.min(memory / 8))
-                .max(memory / 8),
+            overlay_bytes,
+            has_large_chunks: overlay_bytes.min(segment_bytes) / load.slices >= LARGE_SLICE_BYTES,
             is_cold: is_cold && is_large,
             needed_mib: is_short.then(|| needed.div_ceil(1 << 20)),
         }

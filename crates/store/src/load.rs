@@ -205,7 +205,7 @@ pub fn open<R: Hashable>(
     let Filling { tree, overflow, hash, .. } = filling;
     let version = Version { batch, subtree: Subtree { hash: Hash(hash), count }, changes: 0 };
     let segment = Segment::new(piece, index, 0, budget.is_cold);
-    Ok(Slice::of(store, State::at(version, overflow, tree, segment), budget))
+    Ok(Slice::of(store, State::at(version, overflow, tree, segment, budget), budget))
 }
 
 /// A tree that has a slice's first cells.

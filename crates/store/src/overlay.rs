@@ -17,7 +17,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::prefetch::Prefetcher;
 
-const CHUNK_CHANGES: u64 = 2048;
+/// The allocator rounds a block's size up by as much as a quarter, so a chunk stays just under one of its
+/// sizes. A large one is not among small blocks that outlive it, and there are fewer to copy into each state.
+const SMALL_CHUNK_BYTES: usize = (128 << 10) - 128;
+const LARGE_CHUNK_BYTES: usize = (1 << 20) - (8 << 10);
+const LINE_WORDS: usize = 8;
 const MOST_CHANGE_BYTES: usize = Form::Blind.record_bytes() + 8;
 
 /// A change's number if it was found, and its bytes.
@@ -42,6 +46,7 @@ enum Chunk {
 /// A change is a record, its link and a checksum. An open one is as long as a cache line.
 #[derive(Clone)]
 pub struct Overlay<R> {
+    chunk_changes: u64,
     first_chunk: u64,
     chunks: Arc<[Chunk]>,
     /// How many of the first chunks are spilled.
@@ -59,27 +64,41 @@ impl<R> Overlay<R> {
 impl<R: Record> Overlay<R> {
     const WORDS: usize = R::BYTES.div_ceil(8) + 1;
     pub const CHANGE_BYTES: usize = 8 * Self::WORDS;
-    pub const CHUNK_BYTES: u64 = CHUNK_CHANGES * Self::CHANGE_BYTES as u64;
 
-    pub fn empty() -> Self {
-        Self { first_chunk: 0, chunks: Arc::new([]), spilled: 0, record: PhantomData }
+    pub fn empty(has_large_chunks: bool) -> Self {
+        let bytes = if has_large_chunks { LARGE_CHUNK_BYTES } else { SMALL_CHUNK_BYTES };
+        let chunk_changes = (bytes / Self::CHANGE_BYTES) as u64;
+        Self {
+            chunk_changes,
+            first_chunk: 0,
+            chunks: Arc::new([]),
+            spilled: 0,
+            record: PhantomData,
+        }
+    }
+
+    fn chunk_bytes(&self) -> usize {
+        self.chunk_changes as usize * Self::CHANGE_BYTES
     }
 
     /// The highest number that there is room for.
     pub fn capacity(&self) -> u64 {
-        (self.first_chunk + self.chunks.len() as u64) * CHUNK_CHANGES
+        (self.first_chunk + self.chunks.len() as u64) * self.chunk_changes
     }
 
     pub fn grow_to(&mut self, number: u64) {
-        let new =
-            |_| (0..CHUNK_CHANGES as usize * Self::WORDS).map(|_| AtomicU64::new(0)).collect();
-        let more = (self.capacity()..number).step_by(CHUNK_CHANGES as usize).map(new);
+        let words = self.chunk_changes as usize * Self::WORDS + LINE_WORDS - 1;
+        let new = |_| (0..words).map(|_| AtomicU64::new(0)).collect();
+        let more = (self.capacity()..number).step_by(self.chunk_changes as usize).map(new);
         self.chunks = self.chunks.iter().cloned().chain(more.map(Chunk::Memory)).collect();
-        assert!(self.chunks.len() as u64 * CHUNK_CHANGES < 1 << 31, "a link reaches every change");
+        assert!(
+            self.chunks.len() as u64 * self.chunk_changes < 1 << 31,
+            "a link reaches every change"
+        );
     }
 
     pub fn forget_up_to(&mut self, number: u64) {
-        let passed = (number / CHUNK_CHANGES - self.first_chunk) as usize;
+        let passed = (number / self.chunk_changes - self.first_chunk) as usize;
         self.chunks = self.chunks[passed..].into();
         self.first_chunk += passed as u64;
         self.spilled = self.spilled.saturating_sub(passed);
@@ -88,16 +107,16 @@ impl<R: Record> Overlay<R> {
     /// A change's chunk, and its first word there.
     #[inline]
     fn locate(&self, number: u64) -> Option<(&Chunk, usize)> {
-        let place = number.checked_sub(self.first_chunk * CHUNK_CHANGES + 1)?;
-        let chunk = self.chunks.get((place / CHUNK_CHANGES) as usize)?;
-        Some((chunk, (place % CHUNK_CHANGES) as usize * Self::WORDS))
+        let place = number.checked_sub(self.first_chunk * self.chunk_changes + 1)?;
+        let chunk = self.chunks.get((place / self.chunk_changes) as usize)?;
+        Some((chunk, (place % self.chunk_changes) as usize * Self::WORDS))
     }
 
     /// A spilled change is asked of the disk at once.
     #[inline]
     pub fn prefetch(&self, number: u64, ahead: &mut Prefetcher) {
         match self.locate(number) {
-            Some((Chunk::Memory(words), at)) => ahead.add_all(&words[at..][..Self::WORDS]),
+            Some((Chunk::Memory(words), at)) => ahead.add_all(&aligned(words)[at..][..Self::WORDS]),
             Some((Chunk::Spilled(file, offset), at)) => {
                 file.start_reading(offset + 8 * at as u64, Self::CHANGE_BYTES as u64);
             }
@@ -110,7 +129,7 @@ impl<R: Record> Overlay<R> {
     fn copy(&self, first: u64, bytes: &mut [u8]) -> Option<()> {
         match self.locate(first)? {
             (Chunk::Memory(words), at) => {
-                let words = &words[at..at + bytes.len() / 8];
+                let words = &aligned(words)[at..at + bytes.len() / 8];
                 for (bytes, word) in bytes.as_chunks_mut().0.iter_mut().zip(words) {
                     *bytes = word.load(Relaxed).to_le_bytes();
                 }
@@ -150,7 +169,7 @@ impl<R: Record> Overlay<R> {
         let mut records = Vec::with_capacity((numbers.end - numbers.start) as usize);
         let (mut done, mut bytes) = (numbers.start, Vec::new());
         while done < numbers.end {
-            let end = numbers.end.min((done + 1).next_multiple_of(CHUNK_CHANGES));
+            let end = numbers.end.min((done + 1).next_multiple_of(self.chunk_changes));
             bytes.resize((end - done) as usize * Self::CHANGE_BYTES, 0);
             self.copy(done + 1, &mut bytes)?;
             for (number, bytes) in (done + 1..).zip(bytes.chunks_exact(Self::CHANGE_BYTES)) {
@@ -180,7 +199,8 @@ impl<R: Record> Overlay<R> {
             let Some((Chunk::Memory(words), word)) = self.locate(number) else {
                 unreachable!("room was made, and only published changes are spilled")
             };
-            let (words, bytes) = (&words[word..][..Self::WORDS], &encoded[at * R::BYTES..]);
+            let (words, bytes) =
+                (&aligned(words)[word..][..Self::WORDS], &encoded[at * R::BYTES..]);
             for (word, bytes) in words[..Self::WORDS - 1].iter().zip(bytes.as_chunks().0) {
                 word.store(u64::from_le_bytes(*bytes), Relaxed);
             }
@@ -197,21 +217,27 @@ impl<R: Record> Overlay<R> {
 
     /// The bytes of each chunk in memory that has no change after `number`, oldest first.
     pub fn spillable(&self, number: u64) -> impl Iterator<Item = Vec<u8>> {
-        (self.first_chunk + self.spilled as u64..number / CHUNK_CHANGES).map_while(|chunk| {
-            let mut bytes = vec![0; Self::CHUNK_BYTES as usize];
-            self.copy(chunk * CHUNK_CHANGES + 1, &mut bytes).map(|()| bytes)
+        (self.first_chunk + self.spilled as u64..number / self.chunk_changes).map_while(|chunk| {
+            let mut bytes = vec![0; self.chunk_bytes()];
+            self.copy(chunk * self.chunk_changes + 1, &mut bytes).map(|()| bytes)
         })
     }
 
     /// Lets go of the first of those, which are now at `bytes` in `file`.
     pub fn spill(&mut self, file: &Arc<dyn File>, bytes: Range<u64>) {
         let mut chunks = self.chunks.to_vec();
-        for offset in bytes.step_by(Self::CHUNK_BYTES as usize) {
+        for offset in bytes.step_by(self.chunk_bytes()) {
             chunks[self.spilled] = Chunk::Spilled(file.clone(), offset);
             self.spilled += 1;
         }
         self.chunks = chunks.into();
     }
+}
+
+/// A chunk from its first whole cache line on, so that an open change takes one miss and not two.
+#[inline]
+fn aligned(words: &[AtomicU64]) -> &[AtomicU64] {
+    &words[(words.as_ptr().addr() / 8).wrapping_neg() % LINE_WORDS..]
 }
 
 /// A change's last word: its link, and a checksum of that, its record and its number.
@@ -230,10 +256,11 @@ mod tests {
     #[test]
     fn a_spilled_change_reads_as_before_and_any_flipped_bit_or_cut_is_noticed() {
         let record = BlindRecord { path: Path([7; 32]), value_hash: ValueHash([9; 32]) };
-        let mut overlay = Overlay::empty();
-        overlay.grow_to(CHUNK_CHANGES);
+        let mut overlay = Overlay::empty(false);
+        let chunk_changes = overlay.chunk_changes;
+        overlay.grow_to(chunk_changes);
         overlay.write(5, &[(&record, Link { previous: 3, is_base: true })]);
-        let (disk, chunk) = (MemoryDisk::new(), overlay.spillable(CHUNK_CHANGES).next().unwrap());
+        let (disk, chunk) = (MemoryDisk::new(), overlay.spillable(chunk_changes).next().unwrap());
         let file = disk.create("spilled").unwrap();
         file.write_at(0, &chunk).unwrap();
         overlay.spill(&file, 0..chunk.len() as u64);
@@ -248,7 +275,7 @@ mod tests {
             (read, link.previous, link.is_base, overlay.memory_bytes()),
             (record, 3, true, 0)
         );
-        assert!([0, 4, CHUNK_CHANGES + 1].into_iter().all(|other| read_one(other).is_none()));
+        assert!([0, 4, chunk_changes + 1].into_iter().all(|other| read_one(other).is_none()));
         for bit in 4 * 72 * 8..5 * 72 * 8 {
             disk.flip_bit("spilled", bit);
             assert!(read_one(5).is_none() && overlay.records(4..5).is_none(), "bit {bit}");

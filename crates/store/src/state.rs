@@ -79,6 +79,7 @@ impl<R: Hashable> State<R> {
         overflow: OverflowTrie<R>,
         tree: Tree,
         segment: Segment<R>,
+        budget: Budget,
     ) -> Self {
         let is_later = version.batch > segment.piece.batch();
         let retained = Retained { version, overflow, undos: Vec::new(), undo_levels: 0, row: None };
@@ -86,7 +87,7 @@ impl<R: Hashable> State<R> {
             epoch: 0,
             tree: Arc::new(tree),
             segment: Arc::new(segment),
-            overlay: Overlay::empty(),
+            overlay: Overlay::empty(budget.has_large_chunks),
             uncompacted: SharedQueue::from_iter(is_later.then_some(version)),
             window: SharedQueue::from_iter([retained]),
             staged: SharedQueue::from_iter([]),

@@ -77,9 +77,10 @@ impl Store {
 
         let subtree = Subtree { hash: Hash::EMPTY, count: piece.count() };
         let mut first = Version { batch: piece.batch(), subtree, changes: 0 };
-        let mut overlay = Overlay::<R>::empty();
+        let planned = self.budget::<R>(piece.count());
+        let mut overlay = Overlay::<R>::empty(planned.has_large_chunks);
         // More than this had spilled to the disk.
-        let mut room = self.budget::<R>(piece.count()).overlay_bytes / self.slices_held;
+        let mut room = planned.overlay_bytes / self.slices_held;
         let mut reached = first.batch;
         let mut later = Vec::new();
         let mut entries = BTreeMap::new();
@@ -117,7 +118,7 @@ impl Store {
         let segment = piece.batch();
         let stored = Segment::unread(piece, index, budget.is_cold);
         let mut opened =
-            Slice::of(self, State::at(first, OverflowTrie::NONE, tree, stored), budget);
+            Slice::of(self, State::at(first, OverflowTrie::NONE, tree, stored, budget), budget);
         opened.shared.update(|state| state.overlay = overlay);
         for bytes in later {
             let entry = Entry::decode::<R>(&bytes, levels).expect("it was decoded before");
