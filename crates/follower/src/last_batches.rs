@@ -4,8 +4,12 @@
 //! Each is written just after it is accepted, so that it delays no cosignature. It stays until the
 //! store has it in a block, and the latest stay regardless. The restore checks all that it gets.
 //!
+//! In a flood a proof server has no restart cache. So it also keeps the deltas since its oldest segment,
+//! as far as the disk has room, and its next start need not wait for others to send them again.
+//!
 //! ```text
 //! file = length, u32 ‖ header, table and assets ‖ for each slice held: its number, u32 ‖ length, u32 ‖ records
+//!        ‖ 2³² - 1, u32 ‖ length, u32 ‖ the head of each of those slices
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +21,10 @@ use std::time::Duration;
 use rootbook_archive::History;
 use rootbook_feed::Batch;
 use rootbook_io::{Disk, File, Host, Lane};
-use rootbook_protocol::{AssetList, BatchNumber, Encoded, Form, PROVABLE_ROOTS, Published};
-use rootbook_replica::AcceptedBatches;
+use rootbook_protocol::{
+    AssetList, BatchNumber, Encoded, Form, PROVABLE_ROOTS, Published, Reader, SliceRange,
+};
+use rootbook_replica::{AcceptedBatches, SavedBatches};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -33,6 +39,36 @@ const MOST_PACKED_BYTES: u64 = 320 << 20;
 const LEAVE_FREE_BYTES: u64 = 1 << 30;
 /// However long the store is away, they take no more than this part of the disk's room.
 const PARTS_OF_ROOM: u64 = 4;
+/// Those that a start would replay leave only this part.
+const PARTS_LEFT_IN_A_FLOOD: u64 = 8;
+/// In place of a slice's number.
+const HEADS: u32 = u32::MAX;
+
+/// What a proof server's next start would replay.
+#[derive(Clone)]
+pub(crate) struct Restart {
+    pub tree: rootbook_replica::Reader,
+    /// Smaller batches are in the restart caches.
+    pub from_changes: u64,
+}
+
+impl Restart {
+    fn needs(&self, batch: &Batch) -> Option<Needed> {
+        let least_bytes = least_bytes(self.from_changes, &batch.published, batch.slices.len());
+        Some(Needed { after: self.tree.oldest_segment()?, least_bytes })
+    }
+}
+
+fn least_bytes(changes: u64, published: &Published, slices_held: usize) -> u64 {
+    let bytes = changes.saturating_mul(Form::Open.record_bytes() as u64);
+    bytes / published.table.len() as u64 * slices_held as u64
+}
+
+#[derive(Clone, Copy)]
+struct Needed {
+    after: BatchNumber,
+    least_bytes: u64,
+}
 
 /// Reads the folder of a node that runs or not. Its calls block.
 #[derive(Clone)]
@@ -63,6 +99,40 @@ impl LastBatches {
         sized_at(file, offset + 4)
     }
 
+    /// Gives those that have at least about so many changes, over all slices.
+    pub(crate) fn for_a_start(self, from_changes: u64) -> SavedBatches {
+        Arc::new(move |batch, range| self.whole(batch, range, from_changes))
+    }
+
+    fn whole(&self, batch: BatchNumber, range: SliceRange, from_changes: u64) -> Option<Batch> {
+        let file = &*self.open(batch).ok()?;
+        let front = sized_at(file, 0).ok()?;
+        let mut reader = Reader::new(&front);
+        let published = Published::read(&mut reader).ok()?;
+        let assets = AssetList::read(&mut reader).ok()?;
+        let (mut offset, mut places) = (4 + front.len() as u64, Vec::new());
+        while let slice = number_at(file, offset).ok()?
+            && slice != u64::from(HEADS)
+        {
+            let length = number_at(file, offset + 4).ok()?;
+            places.push((slice as usize, offset + 8, length as usize));
+            offset += 8 + length;
+        }
+        let heads = sized_at(file, offset + 4).ok()?;
+        if file.size().ok()? < least_bytes(from_changes, &published, places.len()) {
+            return None;
+        }
+        let mut slices = Vec::new();
+        let parts = places.into_iter().zip(heads.chunks(Form::Open.head_bytes()));
+        for ((_, offset, length), head) in parts.filter(|((it, ..), _)| range.contains(*it)) {
+            let mut delta = vec![0; head.len() + length];
+            delta[..head.len()].copy_from_slice(head);
+            file.read_at(offset, &mut delta[head.len()..]).ok()?;
+            slices.push(delta.into());
+        }
+        Some(Batch { range, ..Batch::whole(Arc::new(published), Arc::new(assets), slices) })
+    }
+
     fn open(&self, batch: BatchNumber) -> io::Result<Arc<dyn File>> {
         let folder = self.data.existing_folder(LAST_BATCHES_FOLDER)?;
         folder.ok_or(io::ErrorKind::NotFound)?.open(&batch.to_string())
@@ -74,6 +144,7 @@ pub(crate) async fn keep(
     host: &Host,
     mut accepted: AcceptedBatches,
     store: History,
+    restart: Option<Restart>,
     shutdown: &CancellationToken,
 ) {
     let packed = AtomicU64::new(0);
@@ -91,7 +162,9 @@ pub(crate) async fn keep(
         let mut writer = Writer { data: host.disk.clone(), sizes: None };
         while let Some((batch, _room)) = accepted.recv().await {
             let packed = BatchNumber(packed.load(Ordering::Relaxed));
-            let save = move || (writer.save(batch.number(), &encode(&batch), packed), writer);
+            let needed = restart.as_ref().and_then(|restart| restart.needs(&batch));
+            let save =
+                move || (writer.save(batch.number(), &encode(&batch), packed, needed), writer);
             let saved;
             (saved, writer) = host.workers.run(Lane::Disk, save).await;
             match saved {
@@ -125,7 +198,13 @@ enum Kept {
 }
 
 impl Writer {
-    fn save(&mut self, batch: BatchNumber, file: &[u8], packed: BatchNumber) -> io::Result<Kept> {
+    fn save(
+        &mut self,
+        batch: BatchNumber,
+        file: &[u8],
+        packed: BatchNumber,
+        needed: Option<Needed>,
+    ) -> io::Result<Kept> {
         let folder = self.data.folder(LAST_BATCHES_FOLDER)?;
         let mut sizes = self.sizes.take().map_or_else(|| sizes_in(&*folder), Ok)?;
         let mut bytes = sizes.values().sum::<u64>();
@@ -135,6 +214,10 @@ impl Writer {
         let mut kept = Kept::Few;
         while let Some((&oldest, &size)) = sizes.first_key_value() {
             let is_spare = sizes.len() as u64 >= PROVABLE_ROOTS || bytes > MOST_PACKED_BYTES;
+            let is_needed = needed.is_some_and(|it| oldest > it.after && size >= it.least_bytes);
+            if is_needed && bytes <= room - room / PARTS_LEFT_IN_A_FLOOD {
+                break;
+            }
             if bytes <= room / PARTS_OF_ROOM && !(is_spare && oldest <= packed) {
                 kept = if is_spare { Kept::TooMany } else { Kept::Few };
                 break;
@@ -153,12 +236,16 @@ impl Writer {
 }
 
 fn encode(batch: &Batch) -> Vec<u8> {
-    let mut file = Vec::with_capacity(batch.bytes() as usize);
+    let mut file = Vec::new();
     write_sized(&encode_front(&batch.published, &batch.assets), &mut file);
+    file.reserve(batch.bytes() as usize);
     for (slice, delta) in batch.range.slices().zip(&batch.slices) {
         file.extend((slice as u32).to_be_bytes());
         write_sized(&delta[Form::Open.head_bytes()..], &mut file);
     }
+    let heads = batch.slices.iter().flat_map(|delta| &delta[..Form::Open.head_bytes()]);
+    file.extend(HEADS.to_be_bytes());
+    write_sized(&Vec::from_iter(heads.copied()), &mut file);
     file
 }
 
@@ -213,10 +300,14 @@ mod tests {
     use super::*;
 
     fn kept_after(batches: u64, packed: u64) -> Vec<u64> {
+        kept_if(None, batches, packed)
+    }
+
+    fn kept_if(needed: Option<Needed>, batches: u64, packed: u64) -> Vec<u64> {
         let data = Arc::new(MemoryDisk::default());
         let mut writer = Writer { data: data.clone(), sizes: None };
         for batch in 1..=batches {
-            writer.save(BatchNumber(batch), b"a delta", BatchNumber(packed)).unwrap();
+            writer.save(BatchNumber(batch), b"a delta", BatchNumber(packed), needed).unwrap();
         }
         LastBatches::on(data).batches().unwrap().into_iter().map(|batch| batch.0).collect()
     }
@@ -226,5 +317,12 @@ mod tests {
         assert_eq!(kept_after(300, 0), Vec::from_iter(1..=300));
         assert_eq!(kept_after(300, 128), Vec::from_iter(129..=300));
         assert_eq!(kept_after(300, 256), Vec::from_iter(201..=300));
+    }
+
+    #[test]
+    fn a_batch_too_large_for_the_caches_stays_until_the_segments_have_it() {
+        let needed = |least_bytes| Some(Needed { after: BatchNumber(50), least_bytes });
+        assert_eq!(kept_if(needed(7), 300, 256), Vec::from_iter(51..=300));
+        assert_eq!(kept_if(needed(8), 300, 256), Vec::from_iter(201..=300));
     }
 }

@@ -11,8 +11,8 @@ use prometheus_client::encoding::text;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::{Metric, Registry};
 
-use crate::StartTimer;
 use crate::trace::Tracer;
+use crate::{Heap, StartTimer};
 
 pub use prometheus_client::metrics::counter::Counter;
 pub use prometheus_client::metrics::histogram::Histogram;
@@ -27,12 +27,12 @@ const BOUNDS_S: [f64; 18] = [
 
 /// Cheap to clone. Names are given without their `rootbook_`, and counters without `_total`.
 #[derive(Clone)]
-pub struct Metrics(Arc<Mutex<Registry>>, Arc<StartTimer>, Tracer);
+pub struct Metrics(Arc<Mutex<Registry>>, Arc<StartTimer>, Tracer, Arc<Heap>);
 
 impl Default for Metrics {
     fn default() -> Self {
         let registry = Registry::with_prefix("rootbook");
-        Self(Arc::new(Mutex::new(registry)), Arc::default(), Tracer::default())
+        Self(Arc::new(Mutex::new(registry)), Arc::default(), Tracer::default(), Arc::default())
     }
 }
 
@@ -45,6 +45,10 @@ impl Metrics {
 
     pub fn tracer(&self) -> &Tracer {
         &self.2
+    }
+
+    pub fn heap(&self) -> &Heap {
+        &self.3
     }
 
     pub fn counter(&self, name: &str, help: &str) -> Counter {

@@ -34,6 +34,7 @@ pub struct Node {
     store_sync: Option<StoreSync>,
     /// In a simulation, many nodes share one.
     has_own_process: bool,
+    give_back: fn(),
 }
 
 impl Node {
@@ -60,6 +61,7 @@ impl Node {
             absent_voters: Vec::new(),
             store_sync: None,
             has_own_process: false,
+            give_back: || {},
             platform: Arc::new(RealPlatform),
         })
     }
@@ -71,6 +73,11 @@ impl Node {
     /// For fault tests. No configuration leads here.
     pub fn on(self, platform: Arc<dyn Platform>) -> Self {
         Self { platform, ..self }
+    }
+
+    /// How the process's allocator is made to return the memory that it keeps in reserve.
+    pub fn giving_back_with(self, give_back: fn()) -> Self {
+        Self { give_back, ..self }
     }
 
     /// The operator's override: go on with this start without hearing from these ledger nodes.
@@ -152,6 +159,11 @@ impl Node {
                 tracing::warn!("`memory_mib` is under {LEAST_MIB}, so this node may take more");
             }
             replica.store.memory_mib = memory.tree_mib();
+            if self.has_own_process && memory.0 > 0 {
+                let share_bytes = memory.0.saturating_mul(1 << 20);
+                let process = rootbook_io::ThisProcess { share_bytes, give_back: self.give_back };
+                transport.vitals().metrics().heap().watch(process);
+            }
         }
         let host = self.folder.claim_data(|data| {
             platform.host(data, self.config.machine.compute_threads(self.config.role))

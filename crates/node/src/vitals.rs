@@ -50,6 +50,7 @@ struct Sampler {
     disk_size: Gauge,
     system: Option<System>,
     resident: Gauge,
+    heap: Gauge,
     cpu: Counter,
 }
 
@@ -68,6 +69,7 @@ impl Sampler {
             disk_size: metrics.gauge("disk_size_bytes", "The size of the disk that holds data/"),
             system: System::new().ok(),
             resident: metrics.gauge("memory_resident_bytes", "In memory, mapped files included"),
+            heap: metrics.gauge("memory_heap_bytes", "In memory, and backed by no file"),
             cpu: metrics.counter("cpu_milliseconds", "Processor time, user and system"),
         };
         sampler.sample()
@@ -78,6 +80,7 @@ impl Sampler {
             self.disk_free.set(disk.f_bavail as f64 * disk.f_frsize as f64);
             self.disk_size.set(disk.f_blocks as f64 * disk.f_frsize as f64);
         }
+        self.heap.set(rootbook_io::heap_bytes().map_or(f64::NAN, |bytes| bytes as f64));
         if let Some(system) = &mut self.system {
             let own = Pid::from_u32(std::process::id());
             let wanted = ProcessRefreshKind::nothing().without_tasks().with_memory().with_cpu();

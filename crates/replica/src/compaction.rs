@@ -4,12 +4,19 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rootbook_io::Retry;
+use tokio::sync::watch;
 
 #[derive(Default)]
 pub struct Compaction {
     pub(crate) is_failing: AtomicBool,
     pub(crate) is_urgent: AtomicBool,
+    /// Whether the heap is well past its ceiling, and compaction is busy bringing it back.
+    pub(crate) is_making_room: watch::Sender<bool>,
+    /// The most that the heap should take, once that is known.
+    pub(crate) ceiling_bytes: Mutex<Option<u64>>,
+    pub(crate) delta_room_bytes: Mutex<Option<u64>>,
 }
 
 impl Compaction {
@@ -25,6 +32,17 @@ impl Compaction {
                 return;
             }
         }
+    }
+
+    /// For a replay that would otherwise outrun compaction, and push the segments out of memory.
+    pub(crate) async fn made_room(&self) {
+        let mut is_making_room = self.is_making_room.subscribe();
+        is_making_room.wait_for(|is_making| !is_making).await.expect("we hold the sender");
+    }
+
+    /// For an owner that keeps the deltas of a whole cycle on its disk.
+    pub fn fit_deltas_in(&self, bytes: u64) {
+        *self.delta_room_bytes.lock() = Some(bytes);
     }
 
     /// Whether the disk refused the last segment.

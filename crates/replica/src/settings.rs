@@ -74,14 +74,20 @@ impl Settings {
     }
 
     /// A stride's deltas turn into changes that are not yet compacted, so the two share their
-    /// memory. Each thread also works in several times one slice's part.
-    pub(crate) fn stride_bytes(&self, uncompacted_bytes: u64, threads: usize) -> u64 {
+    /// memory. Each thread also works in several times one slice's part. Where it is known how much
+    /// memory is `unused` beside the stride, the stride ends once it has taken as much.
+    pub(crate) fn stride_bytes(
+        &self,
+        uncompacted_bytes: u64,
+        unused: Option<u64>,
+        threads: usize,
+    ) -> u64 {
         let memory = match self.store.memory_mib {
             0 => return self.stride_bytes,
             mib => mib.saturating_mul(1 << 20),
         };
         let room = (memory / 3).saturating_sub(uncompacted_bytes) / (threads.max(4) as u64 + 4) * 8;
-        self.stride_bytes.min(room.max(memory / 64))
+        self.stride_bytes.min(room.min(unused.unwrap_or(room)).max(memory / 64))
     }
 
     pub(crate) fn lanes(&self) -> Lanes {

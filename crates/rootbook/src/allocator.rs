@@ -2,7 +2,7 @@
 
 use std::ffi::c_long;
 
-use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +30,13 @@ pub fn keep_freed_memory_briefly() {
 pub fn spare_memory() {
     set_purge_delay(0);
     use_small_pages();
+}
+
+/// Returns the whole process's free pages to the system now, however long they were to be kept.
+#[allow(unsafe_code)]
+pub fn give_back() {
+    // SAFETY: any thread may call it at any time, and it touches no block that is in use.
+    unsafe { mi_collect(true) }
 }
 
 #[allow(unsafe_code)]

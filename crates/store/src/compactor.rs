@@ -14,11 +14,10 @@ use rootbook_hash::Hashable;
 use rootbook_io::{Lane, Workers, reached};
 use rootbook_protocol::BatchNumber;
 
-use crate::budget::waiting;
 use crate::compaction::Compaction;
 use crate::segment::{Segment, Spare};
 use crate::state::Shared;
-use crate::{Damage, Error, Reader, resize, spill};
+use crate::{Backlog, Damage, Error, Reader, resize, spill};
 
 /// A replay covers hundreds of batches in moments. Catching up on their age as fast would swamp the
 /// disk just as the node rejoins, so only their changes, which take memory, count in full.
@@ -120,17 +119,9 @@ impl<R: Hashable> Compactor<R> {
         self.is_stuck
     }
 
-    /// Whether a quarter more changes are ready to be compacted than an even pace would leave. That
-    /// happens when batches take every core, or the disk is slow.
+    /// See [`Backlog::is_behind`].
     pub fn is_behind(slices: &[Reader<R>], limit: BatchNumber) -> bool {
-        let Some(first) = slices.first() else { return false };
-        let (mut entries, mut ready, count) = (0, 0, slices.len() as u64);
-        for state in slices.iter().map(|slice| slice.shared.state()) {
-            entries += state.newest().version.subtree.count;
-            ready += state.compactable(limit).map_or(0, |it| it.changes - state.segment.changes);
-        }
-        let cycle = first.shared.store.budget::<R>(entries / count).changes_in_a_cycle;
-        ready / 5 * 4 > waiting(cycle, count)
+        Backlog::of(slices, limit).is_some_and(|backlog| backlog.is_behind())
     }
 
     /// Whether the last step left more than a slice due, so that the next should not wait for a batch.
@@ -203,7 +194,8 @@ impl<R: Hashable> Compactor<R> {
         let (last_batch, last_changes) =
             self.seen.replace((batch, changes)).unwrap_or((batch, changes));
         let (store, settings) = (&first.shared.store, &first.shared.store.settings);
-        let cycle_changes = store.budget::<R>(entries / slices.len() as u64).changes_in_a_cycle;
+        let cycle_changes =
+            store.changes_in_a_cycle(store.budget::<R>(entries / slices.len() as u64));
         let share = f64::max(
             batch.saturating_since(last_batch).min(MAX_BATCHES_IN_A_STEP) as f64
                 / settings.fold_cycle_batches.max(1) as f64,

@@ -49,6 +49,7 @@ mod build;
 mod cache;
 mod compaction;
 mod compactor;
+mod cycle;
 mod engine;
 mod error;
 mod fetch;
@@ -84,6 +85,7 @@ mod words;
 
 pub use cache::{Note, NoteParts, Saved, Saver, Unusable};
 pub use compactor::{Compacted, Compactor};
+pub use cycle::{Backlog, Room};
 pub use engine::{Choice, Engine};
 pub use error::{ApplyError, Damage, Error, Flaw};
 pub use leaves::{LeafHandle, LeafSettings, Leaves, Replayed};

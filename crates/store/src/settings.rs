@@ -36,6 +36,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Caches that were given up come back once batches average no more changes than this.
+    pub fn cache_again_at_batch(&self) -> u64 {
+        self.cache_up_to_batch / 4 * 3
+    }
+
     pub(crate) fn memory_bytes(&self) -> u64 {
         match self.memory_mib {
             0 => u64::MAX,

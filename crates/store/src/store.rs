@@ -27,6 +27,8 @@ pub struct Store {
     pub(crate) keeping: Option<Arc<Keeping>>,
     pub(crate) lanes: Lanes,
     pub(crate) overlay_bytes: Arc<AtomicU64>,
+    /// In changes, as the owner has last [fitted](crate::Backlog::fit) it.
+    pub(crate) longest_cycle: Arc<AtomicU64>,
 }
 
 impl Store {
@@ -47,6 +49,7 @@ impl Store {
             keeping: None,
             lanes: Lanes::fastest(),
             overlay_bytes: Arc::default(),
+            longest_cycle: Arc::new(u64::MAX.into()),
         }
     }
 
@@ -82,6 +85,10 @@ impl Store {
     /// clones.
     pub fn overlay_bytes(&self) -> u64 {
         self.overlay_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn changes_in_a_cycle(&self, budget: Budget) -> u64 {
+        budget.changes_in_a_cycle.min(self.longest_cycle.load(Ordering::Relaxed))
     }
 
     pub(crate) fn prefix(&self, slice: usize) -> Prefix {

@@ -71,7 +71,7 @@ pub async fn run(
             let totals = totals_file::keep(&host, auditor.follower.totals());
             let live = live_totals::keep(&host, auditor.follower.accepted_totals());
             let accepted = auditor.follower.accepted_batches();
-            let deltas = last_batches::keep(&host, accepted, store, &shutdown);
+            let deltas = last_batches::keep(&host, accepted, store, None, &shutdown);
             let headers = auditor.keep_headers();
             let history = shutdown.run_until_cancelled(Box::pin(own_history::keep(
                 auditor.outbox.clone(),

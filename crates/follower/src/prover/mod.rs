@@ -60,6 +60,7 @@ use thread_local::ThreadLocal;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::last_batches::{LastBatches, Restart};
 pub use held::Held;
 use past::Past;
 pub use past::Serving;
@@ -91,7 +92,11 @@ pub async fn run(
     let sources = Sources::RelaysThenLedgers;
     let feed = FeedClient::new(&host, transport.clone(), trust.clone(), sources, settings.feed);
     let replica = settings.replica.clone().with_spare_versions(settings.spare_versions());
-    let mut follower = Follower::new(host.clone(), feed.clone(), replica).with_short_slices(true);
+    let from_changes = replica.store.cache_again_at_batch();
+    let mut follower = Follower::new(host.clone(), feed.clone(), replica)
+        .with_short_slices(true)
+        .restoring_from(LastBatches::on(host.disk.clone()).for_a_start(from_changes));
+    let restart = Restart { tree: follower.reader(), from_changes };
     let past = Past::new(
         &host,
         history.clone(),
@@ -198,7 +203,13 @@ pub async fn run(
         serving,
         follower.run(|_| {}, answered.clone()),
         answered.run_until_cancelled(keeping_up),
-        crate::last_batches::keep(&host, accepted_batches, history.clone(), &answered),
+        crate::last_batches::keep(
+            &host,
+            accepted_batches,
+            history.clone(),
+            Some(restart),
+            &answered
+        ),
         cosignature_store.run(answered.clone()),
         members.serve(answer_member, answered.clone()),
     );

@@ -13,8 +13,13 @@ use tokio::time::sleep;
 
 use crate::node::{Crowding, Node};
 
-/// Batches wait while compaction could free this many times the room that is left.
-const MOST_TIMES_THE_ROOM: u64 = 4;
+/// Twenty seconds of a million changes a second.
+const AMPLE_BYTES: u64 = 1 << 30;
+
+/// Of the room that the deltas of a cycle could have, what they should leave free.
+fn reserve(bytes: u64) -> u64 {
+    (bytes / 2).min(AMPLE_BYTES.max(bytes / 8))
+}
 
 pub async fn keep(
     node: &Node,
@@ -39,10 +44,14 @@ pub async fn keep(
         let end = history.newest().saturating_sub(window).min(*fold_limit.borrow()).min(stored);
         let gain = history.archive.bytes_in(oldest..end);
         let room = history.archive.room_bytes();
-        reader.compaction().set_urgent(gain > room);
+        let whole = gain.saturating_add(room);
+        let reserve = reserve(whole);
+        // An even pace then stays clear of the reserve. Bursts would take the cores from batches.
+        reader.compaction().fit_deltas_in(whole - reserve - reserve / 4);
+        reader.compaction().set_urgent(room < reserve);
         node.stored.set_crowding(match reader.compaction().is_failing() {
             true => Some(Crowding::CompactionFails),
-            false => (gain / MOST_TIMES_THE_ROOM > room).then_some(Crowding::CompactionLags),
+            false => (room < reserve / 5 * 2).then_some(Crowding::CompactionLags),
         });
     }
 }

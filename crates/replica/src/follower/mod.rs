@@ -48,7 +48,7 @@ use crate::batch_info::BatchInfo;
 use crate::dispute::confirm;
 use crate::refit::only_crowded;
 use crate::replay::Mismatch;
-use crate::restore::{Duty, Goal, Sources};
+use crate::restore::{Duty, Goal, SavedBatches, Sources};
 use crate::slice::Slice;
 use crate::totals::{RunningSum, StoredRecord};
 use crate::{Reader, Replica, RestoreError, Settings};
@@ -72,6 +72,7 @@ pub struct Follower<R = OpenRecord> {
     totals: watch::Sender<Option<NewestTotals>>,
     accepted_totals: Option<mpsc::Sender<BatchTotals>>,
     outlet: Option<Outlet>,
+    saved: Option<SavedBatches>,
     ages: Ages,
     /// Whether the sources have said that the next batch is no longer kept.
     is_outdated: bool,
@@ -121,6 +122,7 @@ impl<R: StoredRecord> Follower<R> {
             totals,
             accepted_totals: None,
             outlet: None,
+            saved: None,
             ages,
             is_outdated,
             next_look,
@@ -148,6 +150,11 @@ impl<R: StoredRecord> Follower<R> {
     /// Has it ask for slices in their short form, which saves bytes on a long link.
     pub fn with_short_slices(self, are_wanted: bool) -> Self {
         Self { short_slices: ShortSlices::new(are_wanted), ..self }
+    }
+
+    /// Has a restore take what it can from the node's own copies of its [batches](Self::accepted_batches).
+    pub fn restoring_from(self, saved: SavedBatches) -> Self {
+        Self { saved: Some(saved), ..self }
     }
 
     /// If it has accepted nothing yet, it joins no later than that batch. It first says that it is
@@ -338,6 +345,7 @@ impl<R: StoredRecord> Follower<R> {
             let next = async {
                 reader.room().await;
                 upkeep.room_for_runs(staged_bytes).await;
+                reader.compaction().made_room().await;
                 if let Some(totals) = &totals_reader {
                     // No batch's totals may be dropped, since each is held against the reserves.
                     let _or_nobody_listens = totals.reserve_many(MAX_GROUP + 1).await;
@@ -380,6 +388,7 @@ impl<R: StoredRecord> Follower<R> {
                 }
                 continue;
             }
+            sources.note_size_of(&batch);
             self.ages.reach(Stage::Taken, batch.published.header());
             let info = match BatchInfo::new(batch.published.clone(), batch.assets.clone()) {
                 Ok(info) => info,
@@ -519,6 +528,7 @@ impl<R: StoredRecord> Follower<R> {
         let tell = |detail| self.progress.send_modify(|progress| progress.detail = Some(detail));
         let sources = Sources::new(&self.feed, None, R::FORM)
             .skipping_if(goal.may_skip())
+            .with_saved(&self.replica.host, self.saved.clone(), batch)
             .with_table_on(&self.replica.host);
         let repaired = self.replica.reach(&sources, &goal, &tell).await?;
         blinders::settle(&mut self.replica, files).await;

@@ -37,8 +37,8 @@ pub use goal::{Duty, Goal, RestoreError};
 use loader::SliceLoader;
 use merged::Stride;
 pub use piece::PieceReader;
-pub use sources::Sources;
 use sources::{Deltas, contradiction};
+pub use sources::{SavedBatches, Sources};
 
 use crate::batch_info::{BatchInfo, require_same};
 use crate::refit::only_crowded;
@@ -405,6 +405,7 @@ impl<R: StoredRecord> Restore<'_, R> {
                 self.replica.reader.compaction().give_way().await;
             }
             self.replica.upkeep.room_for_runs(0).await;
+            self.replica.reader.compaction().made_room().await;
             let batch = match self.next_or_stopgap(&mut deltas).await {
                 Ok(batch) => batch,
                 Err(error) => {
@@ -464,10 +465,13 @@ impl<R: StoredRecord> Restore<'_, R> {
     }
 
     fn stride_bytes(&self) -> u64 {
-        let Replica { layout, settings, host, .. } = &*self.replica;
+        let Replica { layout, settings, host, reader, .. } = &*self.replica;
         let uncompacted = layout.as_ref().map_or(0, |layout| layout.store.overlay_bytes());
         let leaves: u64 = self.replica.slices.values().map(Slice::leaf_bytes).sum();
-        settings.stride_bytes(uncompacted + leaves, host.workers.compute_threads())
+        let ceiling = *reader.compaction().ceiling_bytes.lock();
+        let held = ceiling.and(host.metrics.heap().process()).and_then(|it| it.held_bytes());
+        let unused = ceiling.zip(held).map(|(ceiling, held)| ceiling.saturating_sub(held));
+        settings.stride_bytes(uncompacted + leaves, unused, host.workers.compute_threads())
     }
 
     /// Brings the slices to the stride's last batch.

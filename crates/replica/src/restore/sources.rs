@@ -1,7 +1,10 @@
 //! Where past batches come from: the node's own disk first, then the feed.
 
-use std::future::pending;
+use std::future::{pending, ready};
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -9,21 +12,30 @@ use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rootbook_feed::{Archive, Batch, FeedClient, FeedError, Follower, WriteError};
-use rootbook_io::Host;
+use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
-    AssetList, BatchNumber, Evidence, Form, Header, Published, SignedHeader, SliceRange,
+    AssetList, BatchNumber, Digest, Evidence, Form, Header, Published, SignedHeader, SliceRange,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::kept_table;
 use crate::batch_info::{BatchInfo, require_link, require_same};
 
 /// Batches that are read from the archive and checked side by side, unless they are large.
 const READ_AHEAD: u64 = 8;
-const READ_AHEAD_BYTES: u64 = 32 << 20;
+const READ_AHEAD_BYTES: u64 = 128 << 20;
 
 /// How often the archive is asked again for a batch that the feed is slow to give.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// A delta that comes through the store may take this much longer for each byte past the usual. A server
+/// that gives up on it must fetch its whole tree instead.
+const USUAL_DELTA_BYTES: u64 = 5 << 20;
+const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
+
+/// Reads a batch that the follower has saved on its own disk, with the slices of a range. It blocks,
+/// and what it gives is yet to be checked.
+pub type SavedBatches = Arc<dyn Fn(BatchNumber, SliceRange) -> Option<Batch> + Send + Sync>;
 
 pub struct Sources<'a> {
     pub feed: &'a FeedClient,
@@ -32,6 +44,8 @@ pub struct Sources<'a> {
     may_skip: bool,
     /// Where a follower [keeps a table](kept_table).
     table_keeper: Option<Host>,
+    saved: Option<(Host, SavedBatches, BatchNumber)>,
+    last_delta_bytes: AtomicU64,
     /// The list last fetched, which nearly every other batch names too.
     assets: Mutex<Option<Arc<AssetList>>>,
 }
@@ -43,7 +57,16 @@ pub fn contradiction(evidence: Box<Evidence>) -> FeedError {
 
 impl<'a> Sources<'a> {
     pub fn new(feed: &'a FeedClient, archive: Option<&'a Archive>, form: Form) -> Self {
-        Self { feed, archive, form, may_skip: false, table_keeper: None, assets: Mutex::default() }
+        Self {
+            feed,
+            archive,
+            form,
+            may_skip: false,
+            table_keeper: None,
+            saved: None,
+            last_delta_bytes: AtomicU64::new(0),
+            assets: Mutex::default(),
+        }
     }
 
     /// If new pieces are as good as a replay, old batches are not waited for while the store is away.
@@ -55,6 +78,38 @@ impl<'a> Sources<'a> {
         Self { table_keeper: Some(host.clone()), ..self }
     }
 
+    /// For the batches up to the last that the follower has `accepted`.
+    pub fn with_saved(
+        self,
+        host: &Host,
+        saved: Option<SavedBatches>,
+        accepted: BatchNumber,
+    ) -> Self {
+        Self { saved: saved.map(|saved| (host.clone(), saved, accepted)), ..self }
+    }
+
+    /// A batch from the node's own disk, signed and with the digests that it names.
+    async fn kept(&self, number: BatchNumber, range: SliceRange) -> Option<Batch> {
+        if let Some(archive) = self.archive {
+            return archive.batch(number, self.form, Some(range)).await.ok();
+        }
+        let (host, saved, _) = self.saved.clone().filter(|(.., accepted)| number <= *accepted)?;
+        let read = move || saved(number, range).filter(|batch| has_its_digests(batch, range));
+        let batch = host.workers.run(Lane::Disk, read).await?;
+        (batch.number() == number && self.is_vouched_for(&batch.published).await).then_some(batch)
+    }
+
+    /// Only while a source has reached that batch, so that the disk alone starts no follower.
+    async fn is_vouched_for(&self, kept: &Published) -> bool {
+        self.feed.head().await.is_ok_and(|head| head.batch() >= kept.batch())
+            && self.feed.keyring().check(&kept.signed).is_ok()
+    }
+
+    /// The next deltas are taken to be as large.
+    pub fn note_size_of(&self, batch: &Batch) {
+        self.last_delta_bytes.store(batch.bytes(), Relaxed);
+    }
+
     pub async fn keep_table(&self, published: &Published) {
         if let Some(host) = &self.table_keeper
             && kept_table::read(host).await.as_deref() != Some(published)
@@ -63,13 +118,9 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// Only while a source has reached that batch, so that the disk alone starts no follower.
     async fn own_table(&self, batch: BatchNumber) -> Option<Arc<Published>> {
         let kept = kept_table::read(self.table_keeper.as_ref()?).await?;
-        let is_good = kept.batch() == batch
-            && self.feed.head().await.is_ok_and(|head| head.batch() >= batch)
-            && self.feed.keyring().check(&kept.signed).is_ok();
-        is_good.then_some(kept)
+        (kept.batch() == batch && self.is_vouched_for(&kept).await).then_some(kept)
     }
 
     /// [`Self::published`], for a batch that only a slice which the node already has would need.
@@ -87,10 +138,18 @@ impl<'a> Sources<'a> {
         batch: BatchNumber,
         request: impl Future<Output = Result<T, FeedError>>,
     ) -> Result<T, FeedError> {
-        match self.may_skip {
-            true => self.feed.unless_uncached(batch, request).await,
-            false => request.await,
+        if !self.may_skip {
+            return request.await;
         }
+        let mut request = pin!(request);
+        let excess = self.last_delta_bytes.load(Relaxed).saturating_sub(USUAL_DELTA_BYTES);
+        let patience = Duration::from_secs(excess / SLOWEST_BYTES_PER_S);
+        if !patience.is_zero()
+            && let Ok(answer) = timeout(patience, &mut request).await
+        {
+            return self.feed.unless_uncached(batch, ready(answer)).await;
+        }
+        self.feed.unless_uncached(batch, request).await
     }
 
     /// Any header of the ledger.
@@ -183,13 +242,21 @@ impl<'a> Sources<'a> {
     }
 }
 
+fn has_its_digests(batch: &Batch, range: SliceRange) -> bool {
+    let is_sound = |slice| {
+        let (bytes, signed) = (batch.slice(slice), batch.published.table.get(slice));
+        bytes.zip(signed).is_some_and(|(bytes, signed)| Digest::of(bytes) == signed.open)
+    };
+    batch.assets.digest() == batch.header().assets && range.slices().all(is_sound)
+}
+
 /// Batches in order, each linked to the one before and with the digests that it names.
 pub struct Deltas<'a> {
     sources: &'a Sources<'a>,
     last: SignedHeader,
     range: SliceRange,
     stream: Option<Follower>,
-    /// Reads of the archive's next batches.
+    /// Reads of the disk's next batches.
     ahead: FuturesOrdered<BoxFuture<'a, Option<Batch>>>,
     fetched_bytes: u64,
 }
@@ -206,6 +273,7 @@ impl Deltas<'_> {
             }
         };
         self.last = batch.published.signed;
+        self.sources.note_size_of(&batch);
         Ok(batch)
     }
 
@@ -246,10 +314,8 @@ impl Deltas<'_> {
     }
 
     async fn next_kept(&mut self) -> Option<Batch> {
-        let Sources { archive, form, .. } = *self.sources;
-        let archive = archive?;
-        let range = Some(self.range);
-        let read = |number| archive.batch(number, form, range).map(Result::ok).boxed();
+        let (sources, range) = (self.sources, self.range);
+        let read = |number| sources.kept(number, range).boxed();
         let number = self.last.header.batch + 1;
         let batch = match self.ahead.next().await.flatten() {
             Some(batch) if batch.number() == number => batch,
@@ -259,6 +325,11 @@ impl Deltas<'_> {
                 read(number).await?
             }
         };
+        if sources.archive.is_none() {
+            // A file may be left from before the ledger was restored. Only the feed's batches accuse it.
+            require_link(self.last, batch.published.signed).ok()?;
+            reached!("replica: it replays a batch that it saved");
+        }
         let last = number + READ_AHEAD.min(READ_AHEAD_BYTES / batch.bytes());
         let unasked = (number + 1 + self.ahead.len() as u64).through(last);
         self.ahead.extend(unasked.map(read));

@@ -1,6 +1,7 @@
 //! Driving the store's compaction and scrubbing, on threads that no batch uses.
 
 mod caching;
+mod memory;
 mod schedule;
 
 use std::sync::Arc;
@@ -9,13 +10,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_io::{Counter, Disk, Host, Lane, Workers};
+use rootbook_io::{Counter, Disk, Gauge, Host, Lane, Metrics, Workers};
 use rootbook_protocol::{AssetList, BatchNumber};
-use rootbook_store::{Compacted, Compactor, Error, Log, Merger, Saver, Scrubber, Unlogged};
+use rootbook_store::{
+    Backlog, Compacted, Compactor, Error, Log, Merger, Room, Saver, Scrubber, Unlogged,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use self::memory::MemoryWatch;
 use self::schedule::Schedule;
 use crate::handle::Handle;
 use crate::totals::StoredRecord;
@@ -36,6 +40,9 @@ struct Shared<R> {
     compacts_by_time: AtomicBool,
     records_to_scrub: usize,
     scrubs: Counter,
+    metrics: Metrics,
+    cycle_changes: Gauge,
+    waiting_bytes: Gauge,
     /// Follows the writer and not the readers' view, so that a long replay is compacted as it goes.
     slices: Mutex<Vec<Handle<R>>>,
     /// The longest list yet, which reads every slice.
@@ -67,6 +74,7 @@ struct Jobs<R> {
     compactor: Compactor<R>,
     merger: Merger,
     scrubber: Scrubber,
+    memory: MemoryWatch,
     has_asked_for_memory: bool,
 }
 
@@ -78,12 +86,18 @@ impl<R: StoredRecord> Upkeep<R> {
             compactor: Compactor::default(),
             merger: Merger::default(),
             scrubber: Scrubber::default(),
+            memory: MemoryWatch::default(),
             has_asked_for_memory: false,
         };
         Self(Arc::new(Shared {
             disk: host.disk.clone(),
             workers: host.workers.clone(),
             scrubs: host.metrics.counter("tree_scrubs", "Finished passes over the whole tree"),
+            metrics: host.metrics.clone(),
+            cycle_changes: (host.metrics)
+                .gauge("tree_cycle_changes", "Every segment is rewritten once in so many changes"),
+            waiting_bytes: (host.metrics)
+                .gauge("tree_waiting_bytes", "Changes in memory that compaction could take"),
             reader,
             pause: settings.upkeep_pause(),
             stagger: host.entropy.next_u64(),
@@ -173,7 +187,12 @@ impl<R: StoredRecord> Upkeep<R> {
                 } else {
                     (if may_rest { Effort::Even } else { Effort::KeepingUp }, Lane::Upkeep)
                 };
-                let step = move || shared.step(&mut jobs, limit, effort, lane);
+                let now = Instant::now();
+                let step = move || {
+                    let may_rest = shared.step(&mut jobs, limit, effort, lane);
+                    shared.fit_cycle(&mut jobs.memory, limit, now);
+                    may_rest
+                };
                 may_rest = self.0.workers.run(lane, step).await;
             }
         };
@@ -196,6 +215,26 @@ impl<R: StoredRecord> Shared<R> {
 
     fn sound_logs(&self) -> Vec<Log<R>> {
         self.sound(Handle::log)
+    }
+
+    fn fit_cycle(&self, memory: &mut MemoryWatch, limit: BatchNumber, now: Instant) {
+        let (slices, compaction) = (self.sound_slices(), self.reader.compaction());
+        let mut is_making_room = false;
+        if let Some(mut backlog) = Backlog::of(&slices, limit) {
+            // Leaves take nearly all of the memory, and cannot give any back.
+            let process = self.metrics.heap().process().filter(|_| self.sound_logs().is_empty());
+            let outlook = process.and_then(|process| memory.look(process, &backlog, now));
+            let memory_bytes = outlook.as_ref().and_then(|it| it.room_bytes);
+            let delta_bytes = *compaction.delta_room_bytes.lock();
+            backlog.fit(&slices, Room { memory_bytes, delta_bytes });
+            *compaction.ceiling_bytes.lock() = outlook.as_ref().map(|it| it.ceiling_bytes);
+            is_making_room = outlook.is_some_and(|it| it.is_overfull)
+                && backlog.is_behind()
+                && !compaction.is_failing();
+            self.cycle_changes.set(backlog.cycle() as f64);
+            self.waiting_bytes.set(backlog.ready_bytes as f64);
+        }
+        compaction.is_making_room.send_replace(is_making_room);
     }
 
     /// Returns whether a segment was finished.

@@ -117,7 +117,7 @@ impl Node {
             allocator::keep_freed_memory_briefly();
         }
         self.log.start(output)?;
-        node.without_voters(self.absent.clone())?.run()?;
+        node.without_voters(self.absent.clone())?.giving_back_with(allocator::give_back).run()?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -41,9 +41,11 @@ impl Caching {
     /// [`cache_up_to_batch`](crate::Settings::cache_up_to_batch).
     pub fn is_flooded(&self, store: &Store, changes: u64, batches: u64) -> bool {
         let average = changes * store.slicing.count() as u64 / batches.max(LEAST_AVERAGED_BATCHES);
-        let most = store.settings.cache_up_to_batch;
         // Each beginning writes every cell, so a load that hovers at the limit must not bring many.
-        let most = if self.was_flooded.load(Relaxed) { most / 4 * 3 } else { most };
+        let most = match self.was_flooded.load(Relaxed) {
+            true => store.settings.cache_again_at_batch(),
+            false => store.settings.cache_up_to_batch,
+        };
         self.was_flooded.store(average > most, Relaxed);
         average > most
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootbook_io::{Disk, MemoryDisk, Threads};
 use rootbook_protocol::{BatchNumber, BlindRecord, OpenRecord, Record};
-use rootbook_store::Compactor;
+use rootbook_store::{Backlog, Compactor, Room};
 
 use crate::rig::*;
 
@@ -75,6 +75,33 @@ fn many_changes_shorten_the_cycle() {
         rig.compact_step();
     }
     assert!(rig.readers().iter().all(|reader| reader.segment_batch() >= 14));
+}
+
+#[test]
+fn a_cycle_is_fitted_to_the_room_in_memory_and_on_the_disk() {
+    let [memory, disk] = [Some(1000 * 64), Some(1000 * 50)];
+    let rooms = [(None, None), (memory, None), (None, disk)];
+    let [planned, in_memory, on_disk] = rooms.map(|(memory_bytes, delta_bytes)| {
+        let mut setup = Setup::new(4, 12, 1);
+        (setup.settings.fold_cycle_batches, setup.settings.fold_cycle_changes) = (600, 6000);
+        let keys = keys(&mut rng(2), 100);
+        let mut rig = Rig::<OpenRecord>::new(&setup, []);
+        let (mut most_bytes, mut most_batches) = (0, 0);
+        for value in 1..=100 {
+            rig.commit(filled(&keys, value));
+            let readers = rig.readers();
+            let mut backlog = Backlog::of(&readers, BatchNumber::MAX).unwrap();
+            backlog.fit(&readers, Room { memory_bytes, delta_bytes });
+            rig.compact_step();
+            let oldest = readers.iter().map(|reader| reader.segment_batch()).min().unwrap();
+            most_bytes = backlog.ready_bytes.max(most_bytes);
+            most_batches = (rig.batch() - oldest).max(most_batches);
+        }
+        (most_bytes, most_batches)
+    });
+    assert!(planned.0 > 2500 * 64 && planned.1 > 50, "{planned:?}");
+    assert!((600 * 64..=1000 * 64).contains(&in_memory.0), "{in_memory:?}");
+    assert!((8..=12).contains(&on_disk.1), "{on_disk:?}");
 }
 
 #[test]

@@ -84,6 +84,8 @@ pub struct Switches {
     /// As on a relay whose ledger nodes are down.
     pub has_no_pieces: AtomicBool,
     pub has_no_handovers: AtomicBool,
+    /// No stream of deltas begins before this batch.
+    pub streams_from: AtomicU64,
 }
 
 pub struct Ledger {
@@ -140,8 +142,12 @@ impl Ledger {
             let has_no_pieces =
                 watched.has_no_pieces.load(SeqCst) && request.uri().query().is_none();
             let has_no_handovers = watched.has_no_handovers.load(SeqCst);
+            let query = request.uri().query().and_then(|it| it.strip_prefix("from="));
+            let from = query.and_then(|it| it.split_once("&slices=")?.0.parse::<u64>().ok());
+            let is_too_old = from.is_some_and(|from| from < watched.streams_from.load(SeqCst));
             async move {
                 match request.uri().path() {
+                    _ if is_too_old => Err(Refusal::unavailable("old deltas come slowly")),
                     path if has_no_pieces && path.starts_with("/v1/pieces/") => {
                         Err(Refusal::unavailable("no ledger node answers"))
                     }

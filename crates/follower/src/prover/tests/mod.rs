@@ -6,6 +6,7 @@ mod checks;
 mod cold;
 mod cosigned;
 mod crowds;
+mod floods;
 mod halting;
 mod ledger;
 mod moments;

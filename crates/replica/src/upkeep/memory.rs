@@ -1,0 +1,141 @@
+//! Holding the process to its memory, by what the kernel says that it has.
+//!
+//! Segments that are pushed out of the page cache come back a fault at a time, and the node then never
+//! catches up. Changes that wait for compaction are the one large part of the heap that can give way.
+//! So they get what the rest of it leaves. `journal/real-memory.md` has the measurements.
+
+use std::time::Duration;
+
+use rootbook_io::Process;
+use rootbook_store::Backlog;
+use tokio::time::Instant;
+
+/// Of the node's share, the heap and the mapped segments may take so many 32nds. The rest is for the
+/// kernel, the files that are being written, and bursts that come faster than compaction makes room.
+const PARTS: u64 = 29;
+/// Segments that are not mapped have a use for all the page cache that they can get.
+const PARTS_WITH_NONE_MAPPED: u64 = 27;
+/// The pages that are given back must be mapped and zeroed again, which batches wait for.
+const GIVING_PAUSE: Duration = Duration::from_secs(2);
+/// After a burst, its room goes back to the changes at this part of the share for each look. Packing comes
+/// in bursts half a minute apart, and a cycle that grew in between would have to catch up each time.
+const PARTS_TO_REGAIN: u64 = 1024;
+
+#[derive(Default)]
+pub struct MemoryWatch {
+    /// For the changes that are ready to be compacted. `None` while the heap is far from its ceiling.
+    room_bytes: Option<u64>,
+    looked_at: Option<Instant>,
+}
+
+pub struct Outlook {
+    pub ceiling_bytes: u64,
+    pub room_bytes: Option<u64>,
+    /// Whether the heap has used up a third of the slack above its ceiling.
+    pub is_overfull: bool,
+}
+
+impl MemoryWatch {
+    pub fn look(
+        &mut self,
+        process: &dyn Process,
+        backlog: &Backlog,
+        now: Instant,
+    ) -> Option<Outlook> {
+        self.weigh(process, (backlog.ready_bytes, backlog.mapped_bytes), now)
+    }
+
+    fn weigh(
+        &mut self,
+        process: &dyn Process,
+        (ready_bytes, mapped_bytes): (u64, u64),
+        now: Instant,
+    ) -> Option<Outlook> {
+        let share = process.share_bytes();
+        let parts = if mapped_bytes == 0 { PARTS_WITH_NONE_MAPPED } else { PARTS };
+        let ceiling_bytes = (share / 32 * parts).saturating_sub(mapped_bytes);
+        let mut held = process.held_bytes()?;
+        let is_near = held > ceiling_bytes / 8 * 7;
+        let is_due = self.looked_at.is_none_or(|then| now >= then + GIVING_PAUSE);
+        if is_due {
+            self.looked_at = Some(now);
+            if is_near {
+                // Or what compaction has just freed would count as somebody else's.
+                process.give_back();
+                held = process.held_bytes()?;
+            }
+            let room = ceiling_bytes.saturating_sub(held.saturating_sub(ready_bytes));
+            self.room_bytes = match self.room_bytes {
+                Some(before) if is_near || before < room => {
+                    Some(room.min(before + share / PARTS_TO_REGAIN))
+                }
+                _ => is_near.then_some(room),
+            };
+        }
+        let is_overfull = held > ceiling_bytes + share / 32;
+        Some(Outlook { ceiling_bytes, room_bytes: self.room_bytes, is_overfull })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+    const MAPPED: u64 = 14_000 * MIB;
+
+    #[derive(Default)]
+    struct Fake {
+        used: AtomicU64,
+        freed: AtomicU64,
+    }
+
+    impl Process for Fake {
+        fn share_bytes(&self) -> u64 {
+            32_000 * MIB
+        }
+
+        fn held_bytes(&self) -> Option<u64> {
+            Some(self.used.load(Relaxed) + self.freed.load(Relaxed))
+        }
+
+        fn give_back(&self) {
+            self.freed.store(0, Relaxed);
+        }
+    }
+
+    /// For each look's MiB that are ready, in other use and freed: the room, and what is still kept.
+    fn rooms_mib(looks: &[[u64; 3]]) -> Vec<(Option<u64>, u64)> {
+        let (process, mut watch) = (Fake::default(), MemoryWatch::default());
+        let mut now = Instant::now();
+        let look = |&[ready, other, freed]: &[u64; 3]| {
+            process.used.store((ready + other) * MIB, Relaxed);
+            process.freed.store(freed * MIB, Relaxed);
+            now += GIVING_PAUSE;
+            let outlook = watch.weigh(&process, (ready * MIB, MAPPED), now).unwrap();
+            (outlook.room_bytes.map(|bytes| bytes / MIB), process.freed.load(Relaxed) / MIB)
+        };
+        looks.iter().map(look).collect()
+    }
+
+    #[test]
+    fn far_from_the_ceiling_the_plan_holds_and_freed_memory_is_kept() {
+        assert_eq!(rooms_mib(&[[2000, 8000, 1000]]), [(None, 1000)]);
+    }
+
+    #[test]
+    fn changes_get_what_the_rest_leaves_and_freed_memory_is_not_held_against_them() {
+        assert_eq!(rooms_mib(&[[3000, 10_000, 2500]]), [(Some(5000), 0)]);
+    }
+
+    #[test]
+    fn a_burst_takes_its_room_at_once_and_gives_it_back_slowly() {
+        let rooms = rooms_mib(&[[3000, 11_000, 0], [3000, 13_000, 0], [2000, 9000, 0]]);
+        assert_eq!(rooms, [(Some(4000), 0), (Some(2000), 0), (Some(2031), 0)]);
+        let calm = [vec![[3000, 13_000, 0]], vec![[2000, 9000, 0]; 130]].concat();
+        assert!(rooms_mib(&calm).contains(&(None, 0)));
+    }
+}
