@@ -38,6 +38,7 @@ pub struct Replica<R = OpenRecord> {
     /// The batch that is taking rows, on top of those.
     pub(crate) open: Option<Open>,
     pub(crate) hurry: Hurry,
+    pub(crate) last_batch_rows: usize,
     /// Rotates the source that is asked for pieces first. It outlasts a restore, which may end
     /// without the piece that it failed to get.
     pub(crate) failed_fetches: usize,
@@ -75,6 +76,7 @@ impl<R: StoredRecord> Replica<R> {
             unpublished,
             open: None,
             hurry: Hurry::default(),
+            last_batch_rows: 0,
             failed_fetches,
             has_tried_caches: false,
             leaf_settings: None,

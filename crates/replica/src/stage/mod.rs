@@ -205,6 +205,7 @@ impl Replica<OpenRecord> {
             shares,
             runs: Vec::new(),
             rows: 0,
+            earlier_rows: self.last_batch_rows,
             lanes: self.settings.lanes(),
             workers: self.host.workers.clone(),
             reader: self.reader.clone(),
@@ -252,6 +253,7 @@ impl Replica<OpenRecord> {
         let Open { slices, .. } = self.open.take().expect("only an open batch is closed");
         let assets = assets.unwrap_or_else(|| self.staged_assets().clone());
         let closed = slices.and_then(|open| {
+            self.last_batch_rows = open.rows;
             OpenBatch { assets: assets.clone(), ..open }.close(self.slices.values_mut())
         });
         let part = closed.inspect_err(|_| self.discard_after(self.newest_staged()))?;

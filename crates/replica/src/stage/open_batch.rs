@@ -20,10 +20,12 @@ use crate::slice::Slice;
 /// A slice takes a step once this many rows wait. Smaller steps leave the hashing lanes empty and
 /// rehash the top of the tree more often. Larger ones leave more for the close.
 const STEP_ROWS: usize = 16;
+/// After a batch that would have taken more steps than this, they are larger. In a flood the cores count
+/// for more than the few milliseconds that this adds to a close.
+const MOST_STEPS: usize = 48;
 /// Up to this many of a slice's rows are gathered on the caller's thread, so that the reads from
 /// disk of all slices start at once. More are left for the thread that will work on them.
 const FEW_ROWS: usize = 32;
-const _: () = assert!(STEP_ROWS <= FEW_ROWS, "rows that are left are due for a step");
 /// Steps wake one more thread for every so many rows. Until the close nobody is waiting, and waking
 /// a thread costs as much as some tens of rows.
 const ROWS_A_STEPPING_THREAD: usize = 1024;
@@ -78,6 +80,8 @@ pub struct OpenBatch {
     pub runs: Vec<Run>,
     /// How many it has taken in all.
     pub rows: usize,
+    /// How many the batch before it took.
+    pub earlier_rows: usize,
     pub lanes: Lanes,
     pub workers: Arc<dyn Workers>,
     /// Damaged slices are reported here.
@@ -107,13 +111,16 @@ impl OpenBatch {
         hurry: &Hurry,
     ) -> Result<(), StageError> {
         let runs = std::mem::take(&mut self.runs);
+        let step_rows = STEP_ROWS.max(self.earlier_rows / self.shares.len() / MOST_STEPS);
         let (mut due, mut due_rows) = (Vec::new(), 0);
         for (slice, share) in slices.zip(&mut self.shares) {
             let coming: usize = runs.iter().map(|run| run.in_slice(slice.number()).len()).sum();
             let waiting = share.waiting() + coming;
-            let (now, later) = runs.split_at(if coming <= FEW_ROWS { runs.len() } else { 0 });
+            let is_due = waiting >= step_rows;
+            let (now, later) =
+                runs.split_at(if is_due && coming > FEW_ROWS { 0 } else { runs.len() });
             share.gather_ahead(slice, now);
-            if waiting >= STEP_ROWS {
+            if is_due {
                 due.push((slice, share, later));
                 due_rows += waiting;
             }

@@ -249,3 +249,24 @@ async fn damage_met_in_a_step_is_no_verdict_and_the_batch_goes_in_after_the_repa
     node.repair(&world).await;
     assert_stages_the_models_batch(&mut node.replica, &chain, &rows);
 }
+
+/// Damage shows when a step is taken.
+#[tokio::test(start_paused = true)]
+async fn after_a_large_batch_steps_wait_for_more_rows_and_lose_none() {
+    let chain = Chain::new(0, 200);
+    let mut node = Node::start(&lone_world(&chain).await, &found(&chain), BatchNumber(0)).await;
+    let (replica, debits) = (&mut node.replica, debits(&chain));
+    let credits = debits.iter().cycle().take(4800).map(|&row| Row { sign: Sign::Plus, ..row });
+    let rows = Vec::from_iter(credits);
+    let model = &mut chain.model(&chain.at(BatchNumber(0)).assets);
+    for most in [10, 10, 60, 300] {
+        replica.open(&SECRET, Kind::Changes);
+        apply(replica, &mut StdRng::seed_from_u64(1), &rows, most);
+        assert_is(&replica.close().unwrap(), &commit(model, Kind::Changes, &rows).unwrap());
+    }
+
+    replica.reader().flip_bit(&path(&rows[0]), 256, 300);
+    replica.open(&SECRET, Kind::Changes);
+    assert_eq!(replica.apply(&[&rows[..99]], read), Ok(()));
+    assert_eq!(replica.apply(&[&rows[99..100]], read), Err(StageError::Damaged { slice: 0 }));
+}
