@@ -116,6 +116,8 @@ pub trait File: Send + Sync {
     fn start_reading(&self, _offset: u64, _length: u64) {}
     /// Lets the page cache drop a range that has been read or synced, and will not be wanted soon.
     fn stop_caching(&self, _offset: u64, _length: u64) {}
+    /// Brings the whole file into the page cache, in as few reads as the disk allows.
+    fn read_into_cache(&self) {}
     /// False if reading the byte at `offset` is known to have to wait for the disk.
     fn is_cached(&self, _offset: u64) -> bool {
         true

@@ -480,6 +480,10 @@ impl File for MemoryFile {
         })?
     }
 
+    fn read_into_cache(&self) {
+        self.inode.lock().is_cold = false;
+    }
+
     fn is_cached(&self, _offset: u64) -> bool {
         !self.inode.lock().is_cold
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::SetOnce;
 
-use crate::mapping::Mapping;
+use crate::mapping::{self, Mapping};
 use crate::named::Named;
 use crate::{Disk, File, inherit_owner, linux};
 
@@ -244,6 +244,16 @@ impl File for OsFile {
     #[cfg(target_os = "linux")]
     fn stop_caching(&self, offset: u64, length: u64) {
         self.advise(offset, length, rustix::fs::Advice::DontNeed);
+    }
+
+    fn read_into_cache(&self) {
+        if mapping::populate(&self.0.handle).is_err() {
+            let mut buffer = vec![0; 1 << 20];
+            let mut offset = 0;
+            while let Ok(read @ 1..) = self.0.handle.read_at(&mut buffer, offset) {
+                offset += read as u64;
+            }
+        }
     }
 
     #[cfg(target_os = "linux")]

@@ -107,6 +107,25 @@ impl<R: Hashable> Reader<R> {
         segment.warm(self.stays_cold());
     }
 
+    /// [`Self::warm`], if batches like the last ones would soon cost the disk more than that does. They
+    /// could then never catch up, and would only slow a warming that ran beside them.
+    pub fn warm_if_busy(&self) {
+        /// A disk reads about so much in order, in the time that it takes for one small read.
+        const BYTES_A_READ: u64 = 64 << 10;
+        const SOON_BATCHES: u64 = 32;
+        /// Over 64 slices, any disk keeps up with so many for each.
+        const FEW_CHANGES: u64 = 32;
+        let state = self.shared.state();
+        let (newest, segment) = (state.newest().version, &state.segment);
+        let batches = newest.batch.saturating_since(segment.piece.batch());
+        let each = (newest.changes - segment.changes) / batches.max(1);
+        let is_busy =
+            each > FEW_CHANGES && each * SOON_BATCHES * BYTES_A_READ > segment.piece.file_bytes();
+        if is_busy && segment.wants_warming() && !self.stays_cold() {
+            self.warm();
+        }
+    }
+
     fn stays_cold(&self) -> bool {
         self.shared.store.budget::<R>(self.pin_newest().subtree.count).is_cold
     }

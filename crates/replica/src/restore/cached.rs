@@ -72,7 +72,8 @@ impl<R: StoredRecord> Restore<'_, R> {
             {
                 tracing::info!(slice, %cause, "a cache is of no use, so its slice will be hashed");
             }
-            opened.ok()
+            // Here, so that the disk reads one slice's records while the others' caches are hashed.
+            opened.ok().inspect(|(tree, _)| tree.reader().warm_if_busy())
         };
         let host = &self.replica.host;
         let workers = host.workers.clone();

@@ -86,15 +86,8 @@ impl<R: Record> Piece<R> {
         samples.filter(|&offset| self.file.is_cached(offset)).count() / SAMPLES as usize
     }
 
-    /// Reads it all into the page cache, with many requests under way.
     pub(crate) fn read_into_cache(&self) {
-        const RECORDS: usize = 64 * BLOCK_RECORDS;
-        for first in (0..self.layout.count).step_by(RECORDS) {
-            self.start_reading(std::iter::once(self.clamp(first as u64, RECORDS)));
-            // Waiting for the stretch before keeps the queue short for reads that somebody awaits.
-            let before = self.layout.offset_of(first.saturating_sub(BLOCK_RECORDS));
-            let _only_a_wait = self.file.read_at(before as u64, &mut [0]);
-        }
+        self.file.read_into_cache();
     }
 
     /// Reads again the head and tail that were checked at opening.

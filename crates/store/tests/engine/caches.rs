@@ -297,3 +297,25 @@ fn after_a_power_cut_a_slice_is_read_from_the_disk_until_it_is_warmed() {
     assert!(Reader::to_warm(&rig.readers()).is_empty());
     rig.assert_readable(rig.batch(), &keys);
 }
+
+/// Replay once read a busy slice at random while it was being warmed, and each slowed the other.
+#[test]
+fn only_a_busy_slice_is_warmed_before_its_next_batch() {
+    for (changes, is_busy) in [(3, false), (100, true)] {
+        let disk = MemoryDisk::new();
+        let keys = keys(&mut rng(1), 200);
+        let setup = caching(0, 8, 8);
+        let mut rig = start::<OpenRecord>(&disk, &setup, &keys);
+        for value in 2..6 {
+            rig.stage(keys[..changes].iter().map(|&key| Sample::new(key, value)));
+            publish(&mut rig);
+        }
+        Saver::default().finish(&rig.readers()).unwrap();
+        rig.store = setup.store(Arc::new(disk.power_cut(1)));
+        restart(&mut rig, 2, &keys);
+        let reader = rig.slices[0].reader();
+        reader.warm_if_busy();
+        assert_eq!(reader.reads_disk(), !is_busy);
+        rig.assert_readable(rig.batch(), &keys);
+    }
+}
