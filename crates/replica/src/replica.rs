@@ -33,6 +33,8 @@ pub struct Replica<R = OpenRecord> {
     pub(crate) slices: BTreeMap<usize, Slice<R>>,
     /// The newest published batches, as many as are retained.
     infos: BTreeMap<BatchNumber, Arc<BatchInfo>>,
+    /// How many more it keeps for now, in a burst.
+    pub(crate) extra_versions: usize,
     /// The batches that a ledger node has staged, oldest first.
     pub(crate) unpublished: VecDeque<Unpublished>,
     /// The batch that is taking rows, on top of those.
@@ -73,6 +75,7 @@ impl<R: StoredRecord> Replica<R> {
             layout: None,
             slices,
             infos,
+            extra_versions: 0,
             unpublished,
             open: None,
             hurry: Hurry::default(),
@@ -169,13 +172,14 @@ impl<R: StoredRecord> Replica<R> {
     pub(crate) fn advance(&mut self, info: &Arc<BatchInfo>) {
         self.remember(info);
         let staged = self.slices.values_mut().filter(|slice| slice.batch() < info.batch());
-        staged.for_each(|slice| slice.publish(info));
+        staged.for_each(|slice| slice.publish(self.extra_versions, info));
     }
 
     pub(crate) fn remember(&mut self, info: &Arc<BatchInfo>) {
         self.upkeep.learn_assets(&info.assets);
         self.infos.insert(info.batch(), info.clone());
-        if self.infos.len() > self.settings.retained_versions() + self.settings.spare_versions {
+        let spare = self.settings.spare_versions + self.extra_versions;
+        while self.infos.len() > self.settings.retained_versions() + spare {
             self.infos.pop_first();
         }
     }

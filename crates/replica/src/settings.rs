@@ -35,6 +35,10 @@ pub struct Settings {
     /// How many of the store's versions are [spare](Self::with_spare_versions).
     #[serde(skip)]
     pub spare_versions: usize,
+    /// From so many entries, a burst of batches has it keep more spare versions for a moment. A smaller
+    /// ledger's past is rebuilt about as soon as a request could be made again.
+    #[serde(skip)]
+    pub bursts_from_entries: u64,
 }
 
 impl Default for Settings {
@@ -50,6 +54,7 @@ impl Default for Settings {
             hashing: None,
             store: rootbook_store::Settings::default(),
             spare_versions: 0,
+            bursts_from_entries: 5_000_000,
         }
     }
 }

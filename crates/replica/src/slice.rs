@@ -228,11 +228,12 @@ impl<R: StoredRecord> Slice<R> {
     }
 
     /// Publishes the oldest staged batch, which `info` describes.
-    pub fn publish(&mut self, info: &Arc<BatchInfo>) {
+    pub fn publish(&mut self, extra_versions: usize, info: &Arc<BatchInfo>) {
         assert!(info.batch() > self.batch(), "batches are published in order");
         self.slice_totals.pop_front();
         let published = match &mut self.tree {
             Engine::Records(tree) => {
+                tree.extra_versions = extra_versions;
                 tree.publish_noted(self.slice_totals[0].clone());
                 tree.published_batch()
             }

@@ -36,6 +36,8 @@ pub struct Slice<R> {
     pub(crate) published: Retained<R>,
     pub(crate) staged: VecDeque<Staged<R>>,
     pub(crate) budget: Budget,
+    /// So many versions stay in the window beyond those of the settings. The budget has no room for them.
+    pub extra_versions: usize,
 }
 
 /// A version that is in the tree, but that no reader can ask for yet.
@@ -83,7 +85,7 @@ pub struct Usage {
 impl<R: Hashable> Slice<R> {
     pub(crate) fn new(shared: Arc<Shared<R>>, budget: Budget) -> Self {
         let published = Retained { undos: Vec::new(), ..shared.state().newest().clone() };
-        Self { shared, published, staged: VecDeque::new(), budget }
+        Self { shared, published, staged: VecDeque::new(), budget, extra_versions: 0 }
     }
 
     pub(crate) fn of(store: &Store, state: State<R>, budget: Budget) -> Self {
@@ -322,7 +324,8 @@ impl<R: Hashable> Slice<R> {
         let due = Vec::from_iter(self.staged.drain(..due).map(|staged| staged.retained));
         let Some(Retained { version, overflow, .. }) = due.last() else { return Ok(()) };
         (self.published.version, self.published.overflow) = (*version, overflow.clone());
-        let (undos, most) = (self.staged_undos(), self.shared.store.settings.retained_versions);
+        let undos = self.staged_undos();
+        let most = self.shared.store.settings.retained_versions + self.extra_versions;
         self.shared.update(|state| {
             for retained in due {
                 let (version, before) = (retained.version, state.newest().version);

@@ -2,6 +2,7 @@
 
 pub mod accepted_log;
 mod blinders;
+mod bursts;
 mod files;
 mod outlet;
 mod pending;
@@ -33,6 +34,7 @@ pub use accepted_log::{
     ACCEPTED_FILE, Accepted, check as check_accepted_log, read as read_accepted_log,
     read_with_spare,
 };
+use bursts::Bursts;
 pub use files::{EVIDENCE_FILE, OWNER_FILE, check_owner_and_blinders};
 use files::{Files, RetryingDisk};
 pub use outlet::AcceptedBatches;
@@ -83,6 +85,7 @@ pub struct Follower<R = OpenRecord> {
     owed_from: Option<Shared<BoxFuture<'static, Option<BatchNumber>>>>,
     short_slices: ShortSlices,
     running_sum: RunningSum,
+    bursts: Bursts,
 }
 
 /// Why the loop stopped taking batches.
@@ -130,6 +133,7 @@ impl<R: StoredRecord> Follower<R> {
             owed_from: None,
             short_slices,
             running_sum: RunningSum::default(),
+            bursts: Bursts::default(),
         }
     }
 
@@ -457,6 +461,12 @@ impl<R: StoredRecord> Follower<R> {
     /// refuse a second header for any of them even after a crash.
     fn publish(&mut self, durable: Vec<Replayed>, on_accepted: &mut impl FnMut(Accepted)) {
         for (accepted, totals) in durable {
+            // Nobody asks a server that is still starting.
+            if !self.replica.host.metrics.start().is_running() {
+                let entries = totals.info.top_tree.entries();
+                self.replica.extra_versions =
+                    self.bursts.extra_versions(&self.replica.settings, entries);
+            }
             self.replica.advance(&totals.info);
             self.replica.show();
             self.announce(accepted, on_accepted);

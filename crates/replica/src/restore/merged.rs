@@ -93,7 +93,7 @@ impl MergedDeltas {
         slice.apply_merged(landing.batch(), &landing.assets, blinder, &records)?;
         let is_as_signed = slice.matches(&landing.published.table[slice.number()]);
         if is_as_signed {
-            slice.publish(&landing)
+            slice.publish(0, &landing)
         } else {
             slice.discard_after(BatchNumber::GENESIS)
         }

@@ -22,6 +22,8 @@ pub fn start(world: &World, disk: &MemoryDisk, settings: Settings) -> Running {
     let (host, shutdown) = (host(disk), CancellationToken::new());
     let follower = Follower::new(host.clone(), world.feed(&host), settings);
     let (reader, progress) = (follower.reader(), follower.progress());
+    // A proof server does so once it answers.
+    host.metrics.start().end();
     tokio::spawn(follower.run(drop, shutdown.clone()));
     Running { reader, progress, _running: shutdown.drop_guard() }
 }
@@ -261,4 +263,22 @@ async fn a_restart_needs_no_source_for_the_table_of_the_pieces_that_it_joined_wi
     let restarted = start(&world, &disk.power_cut(3), settings(100));
     restarted.reaches(head).await;
     prove_everything(&restarted.reader, &world.chain(), BatchNumber::GENESIS);
+}
+
+/// When a paused anchor came back, 42 batches came at once and outran requests that were on their way.
+#[tokio::test(start_paused = true)]
+async fn a_burst_pushes_out_no_root_that_was_provable_a_moment_ago() {
+    let world = World::new(Chain::new(2, 30), 1).await;
+    let settings = Settings { bursts_from_entries: 0, ..settings(10).with_spare_versions(2) };
+    let running = start(&world, &MemoryDisk::new(), settings);
+    running.reaches(world.grow(20)).await;
+    settle().await;
+    let head = world.grow(1);
+    running.reaches(head).await;
+    assert_eq!(running.reader.window(), Some(head - 11..=head));
+
+    settle().await;
+    running.reaches(world.grow(7)).await;
+    assert_eq!(running.reader.window(), Some(head - 9..=head + 7));
+    prove_everything(&running.reader, &world.chain(), head - 9);
 }
