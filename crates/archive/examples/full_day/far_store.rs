@@ -62,6 +62,12 @@ impl FarStore {
         *self.job.lock() = Job::new();
     }
 
+    /// What has been spent on this thread since the job began.
+    pub fn job_so_far(&self) -> Cost {
+        let job = self.job.lock();
+        Cost { cpu: thread_cpu() - job.cpu_before, waited: job.began.elapsed(), ..job.cost }
+    }
+
     fn end_job(&self, folder: &'static str) {
         let job = std::mem::replace(&mut *self.job.lock(), Job::new());
         let mut costs = self.costs.lock();

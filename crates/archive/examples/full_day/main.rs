@@ -32,12 +32,13 @@ use rootbook_workload::Spread;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::books::{Cell, FULL_CELL_DEPTH, Step};
-use crate::far_store::FarStore;
+use crate::far_store::{Cost, FarStore};
 
 const DAY: u64 = 172_800;
 const LARGE: u64 = Spacing::USUAL.large;
 const RUN: Run = Run::FROM_GENESIS;
 const ASSET: &str = "BTC";
+const PORTFOLIO: u64 = 200;
 const PROOFS: u64 = 300;
 const PROOFS_AT_ONCE: usize = 4;
 
@@ -55,6 +56,8 @@ fn main() -> Result<()> {
     let mut ledger = Ledger::new(FULL_CELL_DEPTH - share.ilog2() as usize, spread);
     paused.block_on(live_a_day(&mut ledger, &far))?;
     show_costs(&far);
+    paused.block_on(cost_portfolio(&far, &ledger, "in a large block", 1..=LARGE))?;
+    paused.block_on(cost_portfolio(&far, &ledger, "not yet merged", LARGE + 1..=DAY))?;
 
     Runtime::new()?.block_on(async {
         let kept = History::new(far, LEDGER).current().await?;
@@ -116,6 +119,35 @@ fn show_costs(far: &FarStore) {
             each(cost.writes as f64),
         );
     }
+}
+
+/// At full size each of a portfolio's tags is in a cell of its own. So this rebuilds as many cells, each
+/// at another batch, and leaves out opening those batches.
+async fn cost_portfolio(
+    far: &Arc<FarStore>,
+    ledger: &Ledger,
+    age: &str,
+    batches: RangeInclusive<u64>,
+) -> Result<()> {
+    let kept = History::new(far.clone(), LEDGER).current().await?;
+    let mut costs = Vec::new();
+    for place in 0..PORTFOLIO {
+        let batch = batches.start() + (batches.end() - batches.start()) * place / (PORTFOLIO - 1);
+        let (header, sample) = ledger.samples[batch as usize - 1];
+        let batch = kept.store.past_batch(RUN, &header).await?;
+        far.begin_job();
+        batch.cell(batch.cell_of(&sample.tag.path()).0).await?;
+        costs.push(far.job_so_far());
+    }
+    let sum = |part: fn(&Cost) -> f64| costs.iter().map(part).sum::<f64>();
+    println!(
+        "{PORTFOLIO} cells {age}: {:.2} s of CPU, {:.1} s of waits, {} reads of {:.0} MB",
+        sum(|it| it.cpu.as_secs_f64()),
+        sum(|it| it.waited.as_secs_f64()),
+        sum(|it| it.reads as f64),
+        sum(|it| it.read_bytes as f64 / 1e6),
+    );
+    Ok(())
 }
 
 async fn time_proofs(
