@@ -12,6 +12,7 @@ from rootbook.evidence import Fault, bad_slice_evidence, encode_evidence
 from rootbook.keyring import LedgerKey
 from rootbook.published import PublishedBatch
 from rootbook.replay import SliceState, load_piece
+from rootbook.shards import Shards
 from rootbook.slices import Slice
 from rootbook.wire import decode, sized
 
@@ -32,7 +33,7 @@ def genesis_states(ledger: ModelLedger, form: str) -> dict[int, SliceState]:
 
 
 def audit_first_batch(ledger: ModelLedger, form: str, states: dict[int, SliceState]) -> None:
-    auditor = Auditor(Chain(KEYRING), form == "open", published(ledger, 0), states)
+    auditor = Auditor(Chain(KEYRING), form == "open", published(ledger, 0), Shards.of(states))
     auditor.accept(published(ledger, 1), ASSET_LIST, ledger.slices(form, 1))
 
 
@@ -81,7 +82,7 @@ def test_a_stolen_key_hides_no_evidence_that_may_be_the_ledgers(case: str) -> No
             audit_first_batch(ledger, "blind", genesis_states(ledger, "blind"))
         last, evidence = a, caught.value.evidence
     with pytest.raises(Halted):
-        Auditor(chain, False, last, genesis_states(ledger, "blind")).heed(evidence)
+        Auditor(chain, False, last, Shards.of(genesis_states(ledger, "blind"))).heed(evidence)
 
 
 def test_honest_headers_cannot_be_accused() -> None:

@@ -1,5 +1,7 @@
 import os
 import shutil
+import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -7,6 +9,7 @@ from contextlib import closing, contextmanager
 from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Self
 
 import pytest
 from model_ledger import KEYRING, SLICES, ModelLedger
@@ -40,6 +43,7 @@ class Cluster:
         self.relays = [ModelRelay(self.ledger, context) for _ in range(2)]
         self.keyring = KEYRING
         self.trust: Trust | None = None
+        self.processes = 1
         self.key = write_key(folder / "key.pem")
 
     @contextmanager
@@ -58,6 +62,7 @@ class Cluster:
                 is_open,
                 slices,
                 lambda: first or 0,
+                processes=self.processes,
             )
             follower = Follower(
                 replace(settings, due_from=lambda: first, trust=lambda: self.trust), store
@@ -375,6 +380,33 @@ def test_a_restart_during_a_repair_skips_no_batch(
         offer_pieces(0)
         cluster.await_cosignature(2)
         assert store.repair_limit() is None
+
+
+def test_processes_share_the_replay_and_one_that_dies_costs_no_batch(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    started: list[subprocess.Popen[bytes]] = []
+
+    class Noted(subprocess.Popen[bytes]):
+        def __new__(cls, *_: object, **__: object) -> Self:
+            process = super().__new__(cls)
+            started.append(process)
+            return process
+
+    monkeypatch.setattr(subprocess, "Popen", Noted)
+    cluster.processes = 3
+    with cluster.auditing():
+        cluster.await_cosignature(0)
+        cluster.grow(2)
+        cluster.await_cosignature(2)
+        os.kill(started[1].pid, signal.SIGKILL)
+        cluster.grow(2)
+        cluster.await_cosignature(4)
+        assert cluster.relays[0].cosignatures[4].since == 0
+        eventually(lambda: [process.returncode for process in started[:3]] == [-signal.SIGKILL] * 3)
+        cluster.ledger.publish({1: 0, 2: 9}, unlisted={3: 1_000_000})
+        assert cluster.await_halt().startswith("bad slice")
+    assert sorted(cluster.relays[0].cosignatures) == [0, 1, 2, 3, 4]
 
 
 def test_a_halt_outlasts_a_restart(cluster: Cluster) -> None:

@@ -12,11 +12,11 @@ for (const file of [
   "joint/shapes.jsonl",
   "optional/account-statements.jsonl",
 ]) {
-  test(`the vectors in ${file}`, () => {
+  test(`the vectors in ${file}`, async () => {
     for (const { name, steps } of readCases(file)) {
       const session = new Conformance();
       for (const { request, expect } of steps) {
-        const answer = parseJson(session.answer(toJson(request))) as Record<string, string>;
+        const answer = parseJson(await session.answer(toJson(request))) as Record<string, string>;
         if (expect === "refused") {
           assert.deepEqual(Object.keys(answer), ["refused"], name);
         } else if ("ok" in expect) {

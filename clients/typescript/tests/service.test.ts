@@ -31,7 +31,7 @@ function verdictAt(relay: MockRelay) {
   return judgeEvidence(Keyring.of(TRUST), relay.evidence ?? new Uint8Array());
 }
 
-async function setUp(t: TestContext, form: Form = "blind") {
+async function setUp(t: TestContext, form: Form = "blind", threads = 1) {
   const ledger = new ModelLedger(2, 60);
   const [first, second] = [new MockRelay(ledger), new MockRelay(ledger)];
   const relays = [await first.listen(), await second.listen()];
@@ -49,6 +49,7 @@ async function setUp(t: TestContext, form: Form = "blind") {
       identity,
       form,
       dataFolder,
+      threads,
       log: (line: string) => logged.push(line),
     };
     running = runAuditor(options, controller.signal);
@@ -88,9 +89,14 @@ test("a new folder is unconfirmed until it is level with the ledger", async (t) 
   assert.equal(await isUnconfirmedAt(4), false);
 });
 
-for (const form of ["open", "blind"] as const) {
-  test(`${form}: joins from pieces at different batches, one a bad download, and fails over`, async (t) => {
-    const { ledger, first, second, dataFolder, start } = await setUp(t, form);
+for (const [form, threads] of [
+  ["open", 1],
+  ["blind", 1],
+  ["open", 3],
+  ["blind", 3],
+] as const) {
+  test(`${form}, on ${threads}: joins from pieces at different batches, one a bad download, and fails over`, async (t) => {
+    const { ledger, first, second, dataFolder, start } = await setUp(t, form, threads);
     ledger.publish([
       [1, 5],
       [2, 0],
@@ -117,8 +123,8 @@ for (const form of ["open", "blind"] as const) {
     assert.equal(new Store(dataFolder).header?.batch, 3n);
   });
 
-  test(`${form}: halts with evidence, and stays halted after a restart`, async (t) => {
-    const { ledger, first, second, start, stop } = await setUp(t, form);
+  test(`${form}, on ${threads}: halts with evidence, and stays halted after a restart`, async (t) => {
+    const { ledger, first, second, start, stop } = await setUp(t, form, threads);
     ledger.publish([
       [1, 1],
       [2, 0],

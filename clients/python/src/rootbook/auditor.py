@@ -1,36 +1,34 @@
 """The auditor's decisions (spec section 5), with no network and no disk."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 
 from .assets import extended_assets
 from .chain import Chain, check_link, halt
-from .errors import Halted, Refused, StateDamaged, require
-from .evidence import Fault, bad_slice_evidence, place_of, verify_evidence
+from .errors import Halted, Refused, require
+from .evidence import Fault, place_of, verify_evidence
 from .headers import SignedHeader
 from .keyring import Keyring
 from .published import PublishedBatch
-from .replay import BrokenRule, SliceDelta, SliceState
+from .shards import Shards, Step
 from .wire import digest, sized
 
 
 class Auditor:
     """Replays one form of a key range.
 
-    `states` come from valid pieces, and `oldest` is the batch of the oldest. `chain` must hold the
+    `shards` come from valid pieces, and `oldest` is the batch of the oldest. `chain` must hold the
     header of each piece: replay then either links them all or halts on a fork. Nothing before the
     batch `since` may be cosigned.
     """
 
-    def __init__(
-        self, chain: Chain, is_open: bool, oldest: PublishedBatch, states: Mapping[int, SliceState]
-    ) -> None:
+    def __init__(self, chain: Chain, is_open: bool, oldest: PublishedBatch, shards: Shards) -> None:
         self.is_open = is_open
-        self.slices = range(min(states), max(states) + 1)
-        self.since = max(state.batch for state in states.values())
+        self.slices = range(min(shards.batches), max(shards.batches) + 1)
+        self.since = max(shards.batches.values())
         self.last = oldest
         self._chain = chain
-        self._states = dict(states)
+        self._shards = shards
         self._halted: Halted | None = None
 
     def raise_if_halted(self) -> None:
@@ -93,15 +91,11 @@ class Auditor:
         with self._latching_halts():
             assets = self._check_assets(published.header, asset_list) if self.is_open else None
             require(len(slices) == len(self.slices), "the number of slices is wrong")
-            numbered = list(zip(self.slices, slices, strict=True))
-            for number, data in numbered:
+            numbered = dict(zip(self.slices, slices, strict=True))
+            for number, data in numbered.items():
                 expected = published.rows[number].delta_digest(self.is_open)
                 require(digest(data) == expected, f"slice {number} is not the table's")
-            self._states |= {
-                number: self._replay(published, number, data, assets)
-                for number, data in numbered
-                if self._states[number].batch < published.header.batch
-            }
+            self._shards.replay(Step(self._chain.keyring, self.last, published, assets), numbered)
         self._chain.hold(published.header)
         self.last = published
 
@@ -114,20 +108,6 @@ class Auditor:
                 Fault.BAD_ASSETS, self.last.header.encoded, header.encoded, sized(asset_list)
             )
         return assets
-
-    def _replay(
-        self, published: PublishedBatch, number: int, data: bytes, assets: Sequence[bytes] | None
-    ) -> SliceState:
-        before = self._states[number]
-        try:
-            return SliceDelta.decode(data, number, published, assets).replay(before)
-        except BrokenRule as rule:
-            evidence = bad_slice_evidence(self.last, published, number, data, before, assets)
-            try:
-                fault = verify_evidence(self._chain.keyring, evidence)
-            except Refused as unfounded:
-                raise StateDamaged(f"slice {number}: {unfounded}") from rule
-            raise Halted(fault, evidence) from rule
 
     @contextmanager
     def _latching_halts(self) -> Iterator[None]:

@@ -3,6 +3,7 @@
 import argparse
 import json
 import logging
+import os
 import re
 import signal
 import sys
@@ -78,11 +79,23 @@ def _parser() -> argparse.ArgumentParser:
     audit.add_argument("--form", required=True, choices=["open", "blind"])
     audit.add_argument("--data", type=Path, required=True, help="for its last header and evidence")
     audit.add_argument("--slices", type=_key_range, metavar="FIRST-LAST", help="default: all")
+    audit.add_argument(
+        "--processes",
+        type=int,
+        choices=range(1, 65),
+        default=min(_cores(), 8),
+        metavar="N",
+        help="that share the replay; default: one for each core, up to 8",
+    )
     audit.set_defaults(run=_audit)
 
     conform = commands.add_parser("conform", help="speak the conformance line protocol")
     conform.set_defaults(run=_conform)
     return parser
+
+
+def _cores() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 def _key_range(text: str) -> range:
@@ -152,6 +165,7 @@ def _audit(arguments: argparse.Namespace) -> int:
             first_batch=lambda: trust().first_batch_of(public_key),
             due_from=lambda: trust().due_from(public_key),
             trust=trust,
+            processes=arguments.processes,
         )
         follower = Follower(settings, store)
         with suppress(KeyboardInterrupt):

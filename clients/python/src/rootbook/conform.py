@@ -20,6 +20,7 @@ from .proofs import verify_proof
 from .published import PublishedBatch
 from .receipts import verify_joint_receipt, verify_receipt
 from .replay import load_piece
+from .shards import Shards
 from .signatures import signature_holds
 from .slices import Slice
 from .statements import verify_statement
@@ -84,7 +85,7 @@ class Responder:
             "there must be one piece for each slice, in order",
         )
         states = {piece.number: load_piece(piece, published, assets) for piece in pieces}
-        self._started = (Auditor(chain, is_open, published, states), key)
+        self._started = (Auditor(chain, is_open, published, Shards.of(states)), key)
         return _position(*self._started)
 
     def _batch(self, request: Json) -> Json:

@@ -13,6 +13,9 @@ class Halted(Exception):
         self.fault = fault
         self.evidence = evidence
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return (Halted, (self.fault, self.evidence))
+
 
 class StateDamaged(Exception):
     """Replay failed but its evidence is unfounded, so the auditor's own state is wrong."""

@@ -25,6 +25,7 @@ from .headers import SignedHeader
 from .joining import join, require_not_misled
 from .keyring import Keyring
 from .relay_keys import RelayKeys
+from .shards import Shards
 from .store import Store, Stretch
 from .stream import STALL_SECONDS, Heartbeat, replay_stream
 from .trust import Trust
@@ -55,6 +56,8 @@ class Settings:
     """`Trust.due_from` of its key."""
     trust: Callable[[], Trust | None] = lambda: None
     """With it, the auditor goes back to earlier batches that receipts come to need."""
+    processes: int = 1
+    """How many share the replay. With one, the auditor starts no other."""
 
 
 class _Pace:
@@ -97,6 +100,7 @@ class Follower:
         self._is_unconfirmed = store.mark_if_empty()
         self._level_at: int | None = None
         self._auditor: Auditor | None = None
+        self._shards = Shards()
         self._repair_to = store.repair_limit()
         self._uncosigned: deque[SignedHeader] = deque(maxlen=RESENT_COSIGNATURES)
         self._trusted = settings.keyring()
@@ -134,6 +138,7 @@ class Follower:
             self._stay_halted(halted.fault, halted.evidence, is_saved=False)
         finally:
             self.stop()
+            self._shards.close()
             for uploader in self._uploaders:
                 uploader.stop()
 
@@ -227,6 +232,8 @@ class Follower:
     def _join(self, relay: Relay) -> Auditor:
         settings = self._settings
         self._trusted = settings.keyring()
+        self._shards.close()
+        self._shards = Shards(settings.processes)
         self._auditor = auditor = join(
             relay,
             self._trusted,
@@ -236,6 +243,7 @@ class Follower:
             self._repair_to,
             self._gone_batch,
             partial(self._owed_from, relay),
+            self._shards,
         )
         log.info("joined at batch %d, to cosign from %d", auditor.last.header.batch, auditor.since)
         self._gone_at.clear()

@@ -19,6 +19,7 @@ from .errors import Halted, Refused, StateDamaged, require
 from .feed import FeedError, Relay
 from .headers import SignedHeader
 from .joining import join
+from .shards import Shards
 from .store import Store, Stretch
 from .stream import Heartbeat, replay_stream
 from .trust import Requirement, Trust
@@ -131,7 +132,9 @@ class GoingBack(threading.Thread):
         self, relay: Relay, trust: Trust, is_open: bool, part: range, first: int, goal: SignedHeader
     ) -> int:
         """Gives the batch where replay began. `goal` is what the accepted headers descend from."""
-        auditor = join(relay, trust.keyring, is_open, part, None, None, 0, lambda *_: first)
+        auditor = join(
+            relay, trust.keyring, is_open, part, None, None, 0, lambda *_: first, Shards()
+        )
         require(auditor.since <= goal.batch, "it no longer keeps them")
         with closing(replay_stream(relay, auditor, self._may_go_on)) as stream:
             while auditor.last.header.batch < goal.batch and (step := next(stream, None)):

@@ -11,7 +11,7 @@ from .feed import Relay
 from .headers import SignedHeader
 from .keyring import Keyring
 from .published import PublishedBatch
-from .replay import load_piece
+from .shards import Shards
 from .slices import Slice, form_name
 from .store import Store
 from .wire import decode, decode_joined
@@ -36,11 +36,12 @@ def join(
     no_later_than: int | None,
     gone: int,
     owed_from: Callable[[range, int], int | None],
+    shards: Shards,
 ) -> Auditor:
     """Builds an auditor that halts unless the relay's history passes through the stored headers.
 
     `gone` is the latest batch whose delta no relay keeps, as far as is known. Given its slices and
-    the newest batch, `owed_from` says where one with no stored header must begin.
+    the newest batch, `owed_from` says where one with no stored header must begin. `shards` are new.
     """
     chain = Chain(keyring.after_handovers(relay.handovers()), store.headers if store else ())
     # Pieces may be of any batch, however far the stored headers reach.
@@ -55,7 +56,6 @@ def join(
     require(slices.stop <= head.slice_count, f"the ledger has only {head.slice_count} slices")
 
     batches: dict[int, tuple[PublishedBatch, list[bytes] | None]] = {}
-    states = {}
     if no_later_than is not None:
         wanted = range(no_later_than + 1)
     elif remembered is not None:
@@ -72,13 +72,14 @@ def join(
         )
         if piece.batch not in batches:
             batches[piece.batch] = _fetch_batch(relay, chain, piece.batch, is_open)
-        states[number] = load_piece(piece, *batches[piece.batch])
+        shards.load(piece, *batches[piece.batch])
         require(batches[piece.batch][0].header.slice_bits == head.slice_bits, "slice_bits differs")
 
+    shards.wait()
     oldest, _ = batches[min(batches)]
     if remembered is not None:
         _walk_headers(relay, chain, remembered, oldest.header.batch)
-    auditor = Auditor(chain, is_open, oldest, states)
+    auditor = Auditor(chain, is_open, oldest, shards)
     for stretch in store.stretches[-1:] if store else ():
         # Replay must arrive at the stretch's last header before anything is cosigned.
         is_unbroken = auditor.since <= stretch.last.batch

@@ -4,14 +4,13 @@ import { demand, unlessRefused } from "../verifier/refusal.js";
 import type { Form } from "../verifier/trust.js";
 import { assetsAfter, type Assets } from "./assets.js";
 import { digest, fromBinary, toBinary, type Binary } from "./digest.js";
-import { badSliceEvidence, EVIDENCE, Halt, haltFor } from "./evidence.js";
+import { EVIDENCE, Halt, haltFor } from "./evidence.js";
 import { follows, readSignedHeader, type SignedHeader } from "./header.js";
 import type { Identity } from "./identity.js";
 import { judgeEvidence, placeOf, type Place } from "./judge.js";
 import type { Keyring } from "./keyring.js";
-import type { Piece } from "./piece.js";
 import { isCoherent, rowOf, type Published } from "./published.js";
-import { applyDelta, decodeDelta } from "./replay.js";
+import type { Failure, Trees } from "./shard.js";
 import { cosign, type Stretch } from "./stretch.js";
 
 /** Replay failed but its evidence is unfounded, so the damage is in the auditor's own state. */
@@ -31,22 +30,25 @@ export class Auditor {
   /** Where replay began, before which nothing can be cosigned. */
   since: bigint;
   private last: Published;
+  private readonly loadedAt: readonly bigint[];
   private halt: Halt | null = null;
   private newestSeen: SignedHeader | null = null;
   private readonly held = new Map<bigint, Binary>();
 
   /**
-   * @param pieces One for each slice. Replay starts from the oldest, and takes in the others as it passes them.
+   * @param pieces The batch of each slice in `trees`. Replay starts from the oldest, and takes in the others as it passes them.
    * @param headersKept How many batches back a fork is still noticed.
    */
   constructor(
     private keyring: Keyring,
     private readonly form: Form,
-    private pieces: readonly Piece[],
+    private readonly trees: Trees,
+    pieces: readonly Published[],
     private readonly headersKept = Infinity,
   ) {
     demand(pieces.length > 0, "there are no pieces");
-    const batches = [...new Set(pieces.map(({ published }) => published))];
+    this.loadedAt = pieces.map(({ header }) => header.batch);
+    const batches = [...new Set(pieces)];
     for (const published of batches) {
       demand(published.rows.length === pieces.length, "there must be one piece for each slice");
       keyring.checkHeader(published.header);
@@ -138,21 +140,22 @@ export class Auditor {
     if (!isCoherent(published)) throw this.stop(haltFor("incoherent", b.batch, [published.bytes]));
   }
 
-  /** Steps 1 to 7. Throws a `Refusal`, a `Halt` or `OwnDamage`, and then the state is as it was. */
-  accept({ published, assets, slices }: Batch): void {
+  /** Steps 1 to 7. Throws a `Refusal`, a `Halt` or `OwnDamage`, and then the state is as it was. One at a time. */
+  async accept({ published, assets, slices }: Batch): Promise<void> {
     this.checkPublished(published);
     const b = published.header;
     const names = this.form === "open" ? this.checkAssets(assets, b) : null;
-    demand(slices.length === this.pieces.length, "the number of slices is wrong");
+    demand(slices.length === this.loadedAt.length, "the number of slices is wrong");
     for (const [slice, bytes] of slices.entries()) {
       demand(digest(bytes) === rowOf(published, slice)[this.form], `slice ${slice} does not have the table's digest`);
     }
 
-    this.pieces = this.pieces.map((piece, slice) =>
-      piece.published.header.batch >= b.batch
-        ? piece
-        : this.replay(piece, published, slice, slices[slice] as Uint8Array, names),
-    );
+    const due = [...slices.entries()].filter(([slice]) => (this.loadedAt[slice] as bigint) < b.batch);
+    const failures = await this.trees.stage(published, new Map(due), names);
+    // Another task may have halted it meanwhile.
+    this.demandRunning();
+    this.judge(failures, b.batch);
+    this.trees.commit();
     this.last = published;
     this.keyring = this.keyring.introducedBy(b);
     this.held.set(b.batch, toBinary(b.bytes));
@@ -178,17 +181,13 @@ export class Auditor {
     return names;
   }
 
-  private replay(piece: Piece, published: Published, slice: number, bytes: Uint8Array, assets: Assets | null): Piece {
-    const delta = decodeDelta(published, slice, bytes, assets);
-    const state = typeof delta === "string" ? delta : unlessRefused(() => applyDelta(piece.state, delta));
-    if (state !== null && typeof state !== "string") return { published, state };
-
-    const halt = unlessRefused(() => {
-      const evidence = badSliceEvidence(piece, published, slice, bytes, assets);
-      const { rule = "" } = judgeEvidence(this.keyring, evidence);
-      return new Halt(`bad slice ${slice} at batch ${published.header.batch}: ${rule}`, evidence);
-    });
-    throw halt ? this.stop(halt) : new OwnDamage(`this auditor's copy of slice ${slice} is damaged`);
+  /** Damage to one slice must not hide the evidence of another. */
+  private judge(failures: readonly Failure[], batch: bigint): void {
+    for (const { slice, evidence } of failures) {
+      const verdict = evidence && unlessRefused(() => judgeEvidence(this.keyring, evidence));
+      if (verdict) throw this.stop(new Halt(`bad slice ${slice} at batch ${batch}: ${verdict.rule ?? ""}`, evidence));
+    }
+    if (failures[0]) throw new OwnDamage(`this auditor's copy of slice ${failures[0].slice} is damaged`);
   }
 
   private stop(halt: Halt): Halt {

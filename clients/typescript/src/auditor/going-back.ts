@@ -1,3 +1,4 @@
+import { freemem } from "node:os";
 // Replaying batches from before the auditor joined, if it comes to owe them and they lack receipts. That follows the
 // revocation of a stolen key. New batches must not wait, so a second tree does it. That signs nothing: it only adds a
 // stretch for the backlog. Nothing is kept on disk, so after a restart it replays whatever still lacks receipts.
@@ -10,8 +11,10 @@ import { headersBack } from "./backlog.js";
 import { Cosigner, type Run } from "./cosigner.js";
 import { Join } from "./join.js";
 import type { Relay } from "./relay.js";
+import type { Trees } from "./shard.js";
 import { readStream } from "./stream.js";
 import type { Stretch } from "./stretch.js";
+import { treesOn } from "./threads.js";
 
 const NO_STORE = { header: null, headers: [], stretches: [], isRepairing: false };
 
@@ -36,6 +39,7 @@ export class GoingBack {
 
   constructor(
     private readonly key: Uint8Array,
+    private readonly threads: number,
     private readonly log: (message: string) => void,
     private readonly signal: AbortSignal,
   ) {}
@@ -47,8 +51,14 @@ export class GoingBack {
     for (let run; (run = await this.findOwed(relay, trust, newest, saved));) {
       const { used_heap_size: used, heap_size_limit: limit } = getHeapStatistics();
       demand(2 * used < limit, "a second tree may not fit: give node a larger --max-old-space-size");
+      // New threads have heaps of their own, which only the machine limits.
+      demand(
+        this.threads === 1 || process.memoryUsage.rss() < freemem(),
+        "a second tree may not fit in the free memory",
+      );
       this.log(`it goes back to batches ${run.from} to ${run.to}, which receipts need`);
-      const stretch = await this.replay(relay, trust, newest, run);
+      const trees = treesOn(this.threads);
+      const stretch = await this.replay(relay, trust, newest, run, trees).finally(() => trees.close());
       this.stretches.push(stretch);
       this.log(`it has replayed batches ${stretch.since} to ${run.to}`);
     }
@@ -97,17 +107,23 @@ export class GoingBack {
     return run;
   }
 
-  private async replay(relay: Relay, trust: Trust, { form, last }: Stretch, { from, to }: Run): Promise<Stretch> {
+  private async replay(
+    relay: Relay,
+    trust: Trust,
+    { form, last }: Stretch,
+    { from, to }: Run,
+    trees: Trees,
+  ): Promise<Stretch> {
     // What the accepted headers descend from.
     let goal = last;
     for await (const [oldest] of headersBack(relay, last, to, this.signal)) goal = oldest ?? goal;
-    const auditor = await new Join([relay], trust, form, NO_STORE, 0n, this.signal).run(this.key, from);
+    const auditor = await new Join([relay], trust, form, NO_STORE, 0n, trees, this.signal).run(this.key, from);
     demand(auditor.since <= to, "they are no longer kept");
     if (auditor.header.batch < to) {
       const chunks = relay.stream(`/v1/stream/${form}?from=${auditor.header.batch + 1n}`, this.signal);
       for await (const item of readStream(chunks, auditor.checkPublished.bind(auditor))) {
         if (typeof item === "bigint") demand(item >= to, "the relay has fallen behind");
-        else auditor.accept(item);
+        else await auditor.accept(item);
         if (auditor.header.batch === to) break;
         await yieldToOthers();
       }

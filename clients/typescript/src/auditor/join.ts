@@ -8,9 +8,9 @@ import { Cosigner } from "./cosigner.js";
 import { haltFor } from "./evidence.js";
 import { follows, readSignedHeader, type SignedHeader } from "./header.js";
 import { Keyring } from "./keyring.js";
-import { loadPiece, type Piece } from "./piece.js";
 import { readPublished, type Published } from "./published.js";
 import { FeedError, hasStatus, type Relay } from "./relay.js";
+import type { Trees } from "./shard.js";
 import { batchOfSlice } from "./slice.js";
 import type { Store } from "./store.js";
 
@@ -47,6 +47,7 @@ export class Join {
     private readonly store: Pick<Store, "header" | "headers" | "stretches" | "isRepairing">,
     /** The latest batch whose delta no relay keeps, as far as is known. */
     private readonly gone: bigint,
+    private readonly trees: Trees,
     private readonly signal: AbortSignal,
   ) {
     this.keyring = Keyring.of(trust);
@@ -73,10 +74,10 @@ export class Join {
     });
 
     if (!saved) this.owed = owed ?? (await this.findOwed(key));
-    const pieces: Piece[] = [];
+    const pieces: Published[] = [];
     while (pieces.length < newest.rows.length)
       pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
-    const auditor = new Auditor(this.keyring, this.form, pieces, HEADERS_KEPT);
+    const auditor = new Auditor(this.keyring, this.form, this.trees, pieces, HEADERS_KEPT);
     auditor.observe(newest.header);
     auditor.resume(this.store.headers, this.store.stretches.at(-1));
     if (saved) await this.bridge(saved, auditor);
@@ -103,7 +104,8 @@ export class Join {
     return earliest <= batch && batch < batchOfSlice(offered) ? stored : offered;
   }
 
-  private async fetchPiece(relay: Relay, slice: number): Promise<Piece> {
+  /** Loads it, and gives its batch. */
+  private async fetchPiece(relay: Relay, slice: number): Promise<Published> {
     const bytes = await this.choosePiece(relay, slice);
     const batch = batchOfSlice(bytes);
     const ceiling = this.store.isRepairing ? this.store.header?.batch : undefined;
@@ -121,7 +123,8 @@ export class Join {
       known = { published, assets: list && assetsOf(list, header) };
       this.batches.set(batch, known);
     }
-    return loadPiece(known.published, slice, bytes, known.assets);
+    await this.trees.load(known.published, slice, bytes, known.assets);
+    return known.published;
   }
 
   /** Once its next batch is gone, the pieces are newer than the saved header. They must still descend from it. */

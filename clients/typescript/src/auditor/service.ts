@@ -21,6 +21,7 @@ import { RelayKeys } from "./roster.js";
 import { StorageFailure, Store } from "./store.js";
 import type { Stretch } from "./stretch.js";
 import { readStream } from "./stream.js";
+import { treesOn } from "./threads.js";
 
 const REPORT_MS = 500;
 const SLOW_SAVE_MS = 50;
@@ -47,6 +48,8 @@ export interface AuditorOptions {
   identity: Identity;
   form: Form;
   dataFolder: string;
+  /** How many share the replay. With one, which is the default, it is on the caller's. */
+  threads?: number;
   log: (message: string) => void;
 }
 
@@ -92,7 +95,7 @@ class Service {
     const keys = (this.relayKeys = new RelayKeys(authorities, this.store, log));
     keys.learn(options.roster?.() ?? null);
     this.outboxes = relays.map((address) => new Outbox(new Relay(address, authorities, keys, identity), log));
-    this.goingBack = new GoingBack(identity.publicKey, log, this.halting.signal);
+    this.goingBack = new GoingBack(identity.publicKey, options.threads ?? 1, log, this.halting.signal);
     setMaxListeners(0, this.stopping.signal, this.halting.signal);
   }
 
@@ -164,14 +167,15 @@ class Service {
   }
 
   private async audit(): Promise<void> {
-    const { form, identity } = this.options;
+    const { form, identity, threads = 1 } = this.options;
     const relays = this.outboxes.map(({ relay }) => relay);
     const { signal } = this.halting;
     while (!signal.aborted) {
+      const trees = treesOn(threads);
       try {
         this.auditor = null;
         this.trust = current(this.options.trust);
-        this.auditor = await new Join(relays, this.trust, form, this.store, this.goneBatch, signal).run(
+        this.auditor = await new Join(relays, this.trust, form, this.store, this.goneBatch, trees, signal).run(
           identity.publicKey,
         );
         this.show("joining", `replaying from batch ${this.auditor.header.batch}`);
@@ -183,6 +187,8 @@ class Service {
         else if (!isPassing(error)) throw error;
         this.show("joining", error.message);
         await this.pause(RETRY_MS);
+      } finally {
+        await trees.close();
       }
     }
   }
@@ -255,7 +261,7 @@ class Service {
         idleBeats = 0;
         isOvertaken = false;
         const receivedAt = performance.now();
-        auditor.accept(item);
+        await auditor.accept(item);
         this.commit(auditor);
         if (!pace.isKept(auditor.header.batch, this.newestBeside(relay), receivedAt))
           throw new FeedError(`${relay.address} has fallen behind`);

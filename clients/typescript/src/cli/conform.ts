@@ -5,8 +5,8 @@ import { Halt } from "../auditor/evidence.js";
 import { readSignedHeader } from "../auditor/header.js";
 import { Identity } from "../auditor/identity.js";
 import { Keyring } from "../auditor/keyring.js";
-import { loadPiece } from "../auditor/piece.js";
 import { isCoherent, readPublished } from "../auditor/published.js";
+import { Shard } from "../auditor/shard.js";
 import { hashOf, makeLeaf, update } from "../auditor/tree.js";
 import {
   deriveEntry,
@@ -80,9 +80,9 @@ function accountStatement(request: Request): object {
 export class Conformance {
   private started: { auditor: Auditor; identity: Identity } | null = null;
 
-  answer(line: string): string {
+  async answer(line: string): Promise<string> {
     try {
-      const accepted = this.perform(asObject(parseJson(line), "a request"));
+      const accepted = await this.perform(asObject(parseJson(line), "a request"));
       return accepted ? `{"ok":${formatJson(accepted)}}` : formatJson({ unsupported: true });
     } catch (error) {
       if (error instanceof Refusal) return formatJson({ refused: error.message });
@@ -91,7 +91,7 @@ export class Conformance {
     }
   }
 
-  private perform(request: Request): object | null {
+  private perform(request: Request): Promise<object> | object | null {
     switch (request.op) {
       case "entry":
         return entry(request);
@@ -127,15 +127,17 @@ export class Conformance {
     const published = decode(asBytes(request.published, "published"), readPublished);
     demand(isCoherent(published), "the table is not coherent");
     const assets = form === "open" ? assetsOf(asBytes(request.assets, "assets"), published.header) : null;
-    const pieces = asBytesList(request.pieces, "pieces").map((bytes, slice) =>
-      loadPiece(published, slice, bytes, assets),
-    );
-    this.started = { auditor: new Auditor(keyring, form, pieces), identity };
+    const trees = new Shard();
+    const pieces = asBytesList(request.pieces, "pieces").map((bytes, slice) => {
+      trees.load(published, slice, bytes, assets);
+      return published;
+    });
+    this.started = { auditor: new Auditor(keyring, form, trees, pieces), identity };
     return this.cosigned();
   }
 
-  private batch(request: Request): object {
-    this.running().auditor.accept({
+  private async batch(request: Request): Promise<object> {
+    await this.running().auditor.accept({
       published: decode(asBytes(request.published, "published"), readPublished),
       assets: isAbsent(request.assets) ? null : asBytes(request.assets, "assets"),
       slices: asBytesList(request.slices, "slices"),

@@ -1,6 +1,7 @@
 #!/usr/bin/env node
 import { X509Certificate } from "node:crypto";
 import { createReadStream, readFileSync } from "node:fs";
+import { availableParallelism } from "node:os";
 import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
@@ -24,6 +25,7 @@ const USAGE = `Usage:
       Exits 0 if it holds, 1 if not, 2 for any other error.
   rootbook-ts audit --relay HOST:PORT [--relay ...] --ca FILE --trust FILE --key FILE --form open|blind --data DIR
       Audit a live cluster until interrupted. The key is Ed25519, as PKCS#8 PEM.
+      --threads N share the replay: by default one for each core, up to 8.
   rootbook-ts conform
       Speak the conformance line protocol on standard input and output.`;
 
@@ -90,8 +92,11 @@ async function audit(args: string[]): Promise<void> {
       key: STRING,
       form: STRING,
       data: STRING,
+      threads: STRING,
     },
   });
+  const threads = Number(values.threads ?? Math.min(availableParallelism(), 8));
+  if (!Number.isInteger(threads) || threads < 1 || threads > 64) throw new Error("--threads takes 1 to 64");
   const log = logTo(process.stderr);
   const options = {
     relays: required(values.relay, "--relay"),
@@ -101,6 +106,7 @@ async function audit(args: string[]): Promise<void> {
     identity: Identity.fromPem(readOption(values.key, "--key").toString()),
     form: asForm(required(values.form, "--form")),
     dataFolder: required(values.data, "--data"),
+    threads,
     log,
   };
   const interrupt = new AbortController();
@@ -118,7 +124,7 @@ async function audit(args: string[]): Promise<void> {
 async function conform(): Promise<void> {
   const session = new Conformance();
   for await (const line of createInterface({ input: process.stdin, crlfDelay: Infinity }))
-    console.log(session.answer(line));
+    console.log(await session.answer(line));
 }
 
 const [command, ...args] = process.argv.slice(2);
