@@ -4,8 +4,9 @@
 #
 #   bench/cluster/audit.sh target/release/rootbook [STEP...]
 #
-# The steps are `usual`, `serve`, `crowd`, `page`, `cold` and `restart`. A crowd before `serve` meets
-# a plain pin. `cold` is a crowd that begins with none of the copy in the page cache.
+# The steps are `usual`, `serve`, `crowd`, `page`, `cold`, `restart` and `power`. A crowd before `serve` meets
+# a plain pin. `cold` is a crowd whose copy is evicted twice a second, as if memory had no room for it.
+# `power` kills both servers under the usual load, and starts them with none of their files in the page cache.
 #
 #   CHECKS     whole checks a second
 #   PROOFS     proofs a second of the usual load
@@ -58,9 +59,13 @@ ask() {
 crowd() { ask crowd; }
 page() { ask page --page; }
 
+evict() { for file; do dd if="$file" iflag=nocache count=0 status=none; done; }
+
 cold() {
-    for node in prover-{1,2}; do dd if="$cluster/$node/data/served-$batch" iflag=nocache count=0 status=none; done
+    while sleep 0.5; do evict "$cluster"/prover-{1,2}/data/served-$batch; done &
+    pids[evicting]=$!
     ask cold
+    stop evicting
 }
 
 restart() {
@@ -73,15 +78,32 @@ restart() {
     echo "a killed server was ready after $ready s, and served after $((SECONDS - began))"
 }
 
+power() {
+    PROOFS=0 usual_load --seconds $((seconds + 4)) >/dev/null 2>&1 &
+    local usual=$! began
+    sleep 4
+    for node in prover-{1,2}; do stop $node KILL; done
+    mapfile -t files < <(find "$cluster"/prover-{1,2}/data -type f -size +64k)
+    sync "${files[@]}"
+    evict "${files[@]}"
+    began=${EPOCHREALTIME/./}
+    start prover-1 "$first"
+    start prover-2 "$second"
+    until_ready 'prover-.'
+    echo "without power, both servers were ready after $(((${EPOCHREALTIME/./} - began) / 1000)) ms"
+    grep -h 'the start is over' "$scratch"/prover-1.log | tail -n 1 | sed 's/.*over/ /'
+    wait $usual || true
+}
+
 found --ledgers 1 --relays 1 --auditors 1
 start prover-1 "$first"
 start prover-2 "$second"
 for node in ledger-1 relay-1 auditor-1; do start "$node" "$others"; done
 until_ready
 # The batch leaves the latest roots, and the spare ones.
-load "$generator" --seconds 32 --interval-ms 200 --traffic skewed --proof-rate 0 --skip-final-root &>/dev/null
+load "$generator" --seconds 16 --interval-ms 100 --traffic skewed --proof-rate 0 --skip-final-root &>/dev/null
 until_ready
 "$rootbook" pin -c "$cluster" --batch $batch >/dev/null
 
-[ $# -gt 0 ] || set -- usual serve crowd page cold restart
+[ $# -gt 0 ] || set -- usual serve crowd page cold restart power
 for step; do $step; done

@@ -11,8 +11,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use rootbook_hash::{Hashable, Lanes};
 use rootbook_io::File;
-use rootbook_protocol::{AssetList, Hash, OpenRecord, Path, Record, Slicing, TopTree};
+use rootbook_protocol::{
+    AssetList, Hash, Leaf, OpenRecord, Path, PathProof, Record, Slicing, TopTree,
+};
+use rootbook_store::{Descent, walk_each};
 
 pub use self::filling::FillError;
 use self::index::Index;
@@ -20,8 +24,10 @@ pub use self::layout::Layout;
 use self::layout::{HASH_BYTES, RECORD_BYTES};
 use crate::past_batch::PastBatch;
 use crate::prefix::Prefix;
-use crate::proving::{Proven, walk_leaves};
-use crate::snapshots::leaves;
+use crate::proving::Proven;
+
+/// Walks whose reads are under way at once, and whose hashes stay in the processor's cache.
+const TOGETHER: usize = 64;
 
 pub struct BatchFile {
     file: Arc<dyn File>,
@@ -44,6 +50,8 @@ struct Lookup {
     /// A twig, or a node above one that has no more than one entry.
     reached: Prefix,
     bytes: Range<u64>,
+    /// Its twig's, among those that are read together.
+    entries: Range<usize>,
 }
 
 impl BatchFile {
@@ -79,26 +87,12 @@ impl BatchFile {
     /// No checksum covers the records. The caller must verify the walks, and call
     /// [`Self::drop_damaged`] if they fail.
     pub fn claimed_walks(&self, paths: &[Path]) -> Option<Vec<Proven>> {
-        let lookups = paths.iter().map(|path| self.look_up(path)).collect::<Option<Vec<_>>>()?;
-        let length = |lookup: &Lookup| (lookup.bytes.end - lookup.bytes.start) as usize;
-        // A disk takes about as long for several reads at once as for one.
-        if lookups.len() > 1 && !self.file.is_cached(lookups[0].bytes.start) {
-            for lookup in &lookups {
-                self.file.start_reading(lookup.bytes.start, length(lookup) as u64);
-            }
+        let mut walks = Vec::with_capacity(paths.len());
+        for paths in paths.chunks(TOGETHER) {
+            let lookups = paths.iter().map(|path| self.look_up(path));
+            walks.extend(self.finish(lookups.collect::<Option<_>>()?)?);
         }
-        let mut twig = Vec::new();
-        let finish = |lookup: Lookup| {
-            let slice = lookup.slice;
-            twig.resize(length(&lookup), 0);
-            let read = self.file.read_at(lookup.bytes.start, &mut twig);
-            let proven = read.ok().and_then(|()| self.finish(lookup, &twig));
-            if proven.is_none() {
-                self.drop_slice(slice);
-            }
-            proven
-        };
-        lookups.into_iter().map(finish).collect()
+        Some(walks)
     }
 
     /// Each slice that gives a wrong walk for one of `paths` is lacking from now on. Blocks.
@@ -126,23 +120,62 @@ impl BatchFile {
         siblings.resize(self.slicing.bits(), Hash::EMPTY);
         let (reached, twig) = index.descend(region, &walked, &mut siblings);
         let bytes = index.bytes_of(region, twig);
-        Some(Lookup { path: *path, walked, slice, siblings, reached, bytes })
+        Some(Lookup { path: *path, walked, slice, siblings, reached, bytes, entries: 0..0 })
     }
 
-    fn finish(&self, lookup: Lookup, twig: &[u8]) -> Option<Proven> {
-        let Lookup { path, walked, slice, mut siblings, reached, .. } = lookup;
-        let region = &self.layout.regions()[slice];
-        let (hashes, records) = twig.split_at(region.twig_siblings() * HASH_BYTES);
-        let hashes = hashes.as_chunks().0.iter().copied().map(Hash);
-        siblings.extend(hashes.take(reached.depth() - siblings.len()));
-        let records = Vec::from_iter(records.chunks_exact(RECORD_BYTES).map(OpenRecord::read));
-        let leaves = leaves(&records, &self.assets, reached).ok()?;
-        let mut walk = walk_leaves(&leaves, &walked, siblings);
-        walk.siblings.drain(..self.slicing.bits());
-        let place = leaves.binary_search_by_key(&path, |leaf| leaf.path);
-        Some(Proven {
-            walk: self.top.extend(&path, walk),
-            record: place.ok().map(|at| records[at]),
-        })
+    fn finish(&self, mut lookups: Vec<Lookup>) -> Option<Vec<Proven>> {
+        // A disk takes about as long for several reads at once as for one. Asking first also has the
+        // kernel read just these pages, and nothing ahead of them.
+        for Lookup { bytes, .. } in &lookups {
+            self.file.start_reading(bytes.start, bytes.end - bytes.start);
+        }
+        let mut twig = Vec::new();
+        let mut records = Vec::new();
+        for lookup in &mut lookups {
+            twig.resize((lookup.bytes.end - lookup.bytes.start) as usize, 0);
+            let read = self.file.read_at(lookup.bytes.start, &mut twig);
+            read.inspect_err(|_| self.drop_slice(lookup.slice)).ok()?;
+            let region = &self.layout.regions()[lookup.slice];
+            let (hashes, own) = twig.split_at(region.twig_siblings() * HASH_BYTES);
+            let hashes = hashes.as_chunks().0.iter().copied().map(Hash);
+            lookup.siblings.extend(hashes.take(lookup.reached.depth() - lookup.siblings.len()));
+            let first = records.len();
+            records.extend(own.chunks_exact(RECORD_BYTES).map(OpenRecord::read));
+            lookup.entries = first..records.len();
+        }
+
+        // One twig alone would leave most lanes empty at most depths.
+        let lanes = Lanes::fastest();
+        let paths = OpenRecord::paths(lanes, &records);
+        for Lookup { entries, reached, slice, .. } in &lookups {
+            let is_held = |it: &OpenRecord| !it.is_delete() && self.assets.get(it.asset).is_some();
+            let is_sound = paths[entries.clone()].is_sorted_by(|one, next| one < next)
+                && paths[entries.clone()].iter().all(|path| reached.contains(path))
+                && records[entries.clone()].iter().all(is_held);
+            if !is_sound {
+                self.drop_slice(*slice);
+                return None;
+            }
+        }
+        let value_hashes = OpenRecord::value_hashes(lanes, &records, &self.assets).ok()?;
+        let mut descents = Vec::from_iter(lookups.iter_mut().map(|it| {
+            Descent::new(
+                &it.walked,
+                it.reached.depth() as u32,
+                it.entries.clone(),
+                &mut it.siblings,
+            )
+        }));
+        walk_each(lanes, (&paths, &value_hashes), &mut descents);
+        let ends = Vec::from_iter(descents.iter().map(Descent::end));
+        let proven = |(Lookup { path, mut siblings, .. }, end): (Lookup, Option<usize>)| {
+            siblings.drain(..self.slicing.bits());
+            let leaf = end.map(|at| Leaf { path: paths[at], value_hash: value_hashes[at] });
+            Proven {
+                walk: self.top.extend(&path, PathProof { siblings, end: leaf }),
+                record: end.filter(|&at| paths[at] == path).map(|at| records[at]),
+            }
+        };
+        Some(lookups.into_iter().zip(ends).map(proven).collect())
     }
 }

@@ -28,7 +28,7 @@ pub struct Proven {
 }
 
 /// Goes on from the node that `siblings` lead to from the root, whose `leaves` these are.
-pub(crate) fn walk_leaves(leaves: &[Leaf], path: &Path, mut siblings: Vec<Hash>) -> PathProof {
+fn walk_leaves(leaves: &[Leaf], path: &Path, mut siblings: Vec<Hash>) -> PathProof {
     let (paths, value_hashes): (Vec<_>, Vec<_>) =
         leaves.iter().map(|leaf| (leaf.path, leaf.value_hash)).unzip();
     let depth = siblings.len() as u32;

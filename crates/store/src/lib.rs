@@ -99,4 +99,4 @@ pub use settings::Settings;
 pub use slice::{Slice, Usage};
 pub use step::{Applied, Change};
 pub use store::Store;
-pub use subtrees::{hash_all, hash_ranges, walk_among};
+pub use subtrees::{Descent, hash_all, hash_ranges, walk_among, walk_each};

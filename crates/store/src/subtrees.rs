@@ -44,31 +44,72 @@ pub fn hash_ranges(
     hash_each(lanes, paths, leaves, subtrees, &mut Prefetcher::default())
 }
 
+/// A walk down from the node at `depth` over some of the entries.
+pub struct Descent<'a> {
+    path: &'a Path,
+    depth: u32,
+    entries: Range<usize>,
+    siblings: &'a mut Vec<Hash>,
+    steps: usize,
+}
+
+impl<'a> Descent<'a> {
+    /// It adds to the `siblings`.
+    pub fn new(
+        path: &'a Path,
+        depth: u32,
+        entries: Range<usize>,
+        siblings: &'a mut Vec<Hash>,
+    ) -> Self {
+        Self { path, depth, entries, siblings, steps: 0 }
+    }
+
+    /// The place of the entry that it has ended on.
+    pub fn end(&self) -> Option<usize> {
+        self.entries.clone().next()
+    }
+}
+
 /// Walks `path` down from the node at `depth` over some entries, whose paths rise. Adds the `siblings`,
 /// and gives the place of the entry that it ends on.
 pub fn walk_among(
     lanes: Lanes,
-    (paths, value_hashes): (&[Path], &[ValueHash]),
+    entries: (&[Path], &[ValueHash]),
     path: &Path,
-    mut depth: u32,
+    depth: u32,
     siblings: &mut Vec<Hash>,
 ) -> Option<usize> {
-    let mut left = 0..paths.len();
-    let mut parts = Vec::new();
-    while left.len() > 1 {
-        let zeros = paths[left.clone()].partition_point(|held| digit(held, depth, 1) == 0);
-        let halves = [left.start..left.start + zeros, left.start + zeros..left.end];
-        let taken = digit(path, depth, 1);
-        depth += 1;
-        parts.push((halves[1 - taken].clone(), depth));
-        left = halves[taken].clone();
+    let mut walks = [Descent::new(path, depth, 0..entries.0.len(), siblings)];
+    walk_each(lanes, entries, &mut walks);
+    walks[0].end()
+}
+
+/// No two of the `walks` have an entry in common, and the paths of each one's entries rise.
+pub fn walk_each(
+    lanes: Lanes,
+    (paths, value_hashes): (&[Path], &[ValueHash]),
+    walks: &mut [Descent],
+) {
+    let mut parts = Vec::with_capacity(8 * walks.len());
+    for Descent { path, depth, entries: left, steps, .. } in &mut *walks {
+        while left.len() > 1 {
+            let zeros = paths[left.clone()].partition_point(|held| digit(held, *depth, 1) == 0);
+            let halves = [left.start..left.start + zeros, left.start + zeros..left.end];
+            let taken = digit(path, *depth, 1);
+            *depth += 1;
+            *steps += 1;
+            parts.push((halves[1 - taken].clone(), *depth));
+            *left = halves[taken].clone();
+        }
     }
     if !parts.is_empty() {
         // The siblings do not depend on one another, so all share the lanes.
         let leaves = lanes.leaves(paths, value_hashes);
-        siblings.extend(hash_ranges(lanes, paths, &leaves, parts).into_iter().map(Hash));
+        let mut hashes = hash_ranges(lanes, paths, &leaves, parts).into_iter().map(Hash);
+        for walk in walks {
+            walk.siblings.extend(hashes.by_ref().take(walk.steps));
+        }
     }
-    left.next()
 }
 
 /// The hash of each subtree, which is given as a depth and a range of the leaves. No two overlap.

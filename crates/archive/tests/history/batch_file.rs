@@ -61,6 +61,13 @@ impl Copy {
 
     fn assert_whole(&self, file: &BatchFile) {
         assert_eq!(self.wrong(file), (vec![], self.paths.len()));
+        // Together, many share a twig, and their twigs are in no order.
+        let paths = Vec::from_iter(self.paths.iter().rev().chain(&self.paths).copied());
+        let model = &self.ledger.batches[&LAST].1;
+        for (path, proven) in paths.iter().zip(file.claimed_walks(&paths).unwrap()) {
+            assert_eq!(proven.walk, model.walk(path));
+            assert_eq!(proven.record, model.entries.get(path).map(|entry| entry.open));
+        }
     }
 }
 
