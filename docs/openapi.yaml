@@ -486,6 +486,7 @@ paths:
           in: query
           description: |
             If the newest root still lacks those cosigners after the wait, answer under the newest of the latest roots that has them, as `stale`.
+            If none has, it may be under the latest served pin that has.
             The answer then has `behind` too, in binary as a last `u64`. The wait is 0 by default, and is skipped while the auditors are further behind than it is long.
             The request may name no batch.
           schema: {type: boolean, default: false}

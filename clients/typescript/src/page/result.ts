@@ -87,9 +87,10 @@ function freshness(result: Result): { text: string; isDoubtful: boolean } {
     );
   if (subject === "named")
     return calm(`The link asked for this batch, which was ${age} when checked. There may be newer ones.`);
+  // From 100 on it may be a served pin, after which the auditors have cosigned more.
   if (behind)
     return doubt(
-      `This is the newest batch that the auditors have cosigned, and it is ${age}. ${count(Number(behind), "later batch is", "later batches are")} still waiting for them, so recent trades may be missing. Check again in a minute, and if it lasts, ask the auditors why.`,
+      `This is the newest cosigned batch at hand, and it is ${age}. ${behind < 100 ? count(Number(behind), "later batch is", "later batches are") : "The latest are"} still waiting for the auditors, so recent trades may be missing. Check again in a minute, and if it lasts, ask them why.`,
     );
   if (proven.stale)
     return doubt(

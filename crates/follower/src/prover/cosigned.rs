@@ -7,10 +7,11 @@ use futures::FutureExt;
 use rootbook_protocol::{BatchNumber, Header};
 use rootbook_replica::Pinned;
 use rootbook_rpc::Refusal;
+use tokio::time::Instant;
 
 use crate::prover::answering::{Admitted, Checked};
 use crate::prover::attestations::Attestation;
-use crate::prover::attesting::Wait;
+use crate::prover::attesting::{Age, Wait, attest};
 use crate::prover::routing::{self, Leeway};
 use crate::prover::server::Prover;
 
@@ -20,10 +21,16 @@ struct Cosigned {
     attestation: Arc<Attestation>,
 }
 
+impl Cosigned {
+    fn batch(&self) -> BatchNumber {
+        self.pinned.published().batch()
+    }
+}
+
 /// Also says how many later batches this server has. If there are any, the answer is stale.
 ///
 /// It waits for the newest root's cosignatures as any check does. With no cosigned root among the
-/// latest, it gives what any check would.
+/// latest, it goes back to a served pin, or else gives what any check would.
 pub async fn check(
     prover: &Prover,
     admitted: &mut Admitted<'_>,
@@ -33,9 +40,16 @@ pub async fn check(
         return Err(Refusal::bad_request("name a batch or ask for cosigned=true, and not both"));
     }
     let newest = *prover.newest()?.published().header();
-    let earlier = newest_cosigned(prover, newest.batch, wait);
-    if let Some(earlier) = earlier.filter(|it| is_hopeless(prover, it, &newest, wait)) {
-        return under(prover, earlier, admitted).await;
+    match newest_cosigned(prover, newest.batch, wait) {
+        Some(earlier) if is_hopeless(prover, earlier.batch() + 1, &newest, wait) => {
+            return under(prover, earlier, admitted).await;
+        }
+        Some(_) => {}
+        None => {
+            if let Some(checked) = under_pin(prover, &newest, admitted, wait).await? {
+                return stale(prover, checked, admitted);
+            }
+        }
     }
     let checked = admitted.check(prover, wait).await;
     let before = match &checked {
@@ -63,9 +77,8 @@ fn newest_cosigned(prover: &Prover, last: BatchNumber, wait: Wait) -> Option<Cos
 
 /// Whether the auditors are further behind than the caller would wait, going by the first batch that
 /// they owe. So while they are away, nobody waits.
-fn is_hopeless(prover: &Prover, cosigned: &Cosigned, newest: &Header, wait: Wait) -> bool {
-    let owed = prover.reader.pin(cosigned.pinned.published().batch() + 1);
-    let owed = owed.map(|owed| *owed.published().header());
+fn is_hopeless(prover: &Prover, owed: BatchNumber, newest: &Header, wait: Wait) -> bool {
+    let owed = prover.reader.pin(owed).map(|owed| *owed.published().header());
     owed.is_ok_and(|owed| {
         owed.batch <= newest.batch
             && Duration::from_millis(newest.time_ms.saturating_sub(owed.time_ms)) >= wait.longest
@@ -81,9 +94,45 @@ async fn under(
     let tags = admitted.request.tags.clone();
     let proved = routing::prove(prover, pinned, tags, Leeway::None).await;
     // The user named no batch, so none is too old or still to come.
-    let mut answer = proved.map_err(|refusal| Refusal::unavailable(refusal.message))?;
-    answer.stale = true;
-    admitted.count(prover, &answer);
-    let behind = prover.newest()?.published().batch().saturating_since(answer.batch);
-    Ok((Checked { answer, attestation }, behind))
+    let answer = proved.map_err(|refusal| Refusal::unavailable(refusal.message))?;
+    stale(prover, Checked { answer, attestation }, admitted)
+}
+
+/// Under the latest served pin that has its cosignatures, if the auditors owe every root in memory.
+/// Any other past batch would have to be rebuilt, and a crowd there would only be refused.
+async fn under_pin(
+    prover: &Prover,
+    newest: &Header,
+    admitted: &mut Admitted<'_>,
+    wait: Wait,
+) -> Result<Option<Checked>, Refusal> {
+    let oldest = prover.reader.window().map(|window| *window.start());
+    let oldest = oldest.filter(|_| prover.reader.holds_full_window());
+    let Some(oldest) = oldest.filter(|&oldest| is_hopeless(prover, oldest, newest, wait)) else {
+        return Ok(None);
+    };
+    let at_once = Wait { deadline: Instant::now(), ..wait };
+    for signed in prover.past.served.headers_before(oldest) {
+        let attested = attest(prover, signed, Age::Past, at_once, None).await;
+        let Some(attestation) = attested.ok().filter(|it| it.meets(wait.wanted)) else { continue };
+        if let Some(pass) = &mut admitted.large {
+            pass.move_to(&prover.large_served_requests)?;
+        }
+        let proved = prover.past.served.prove(signed.header.batch, &admitted.request.tags);
+        if let Some(answer) = proved.await? {
+            return Ok(Some(Checked { answer, attestation }));
+        }
+    }
+    Ok(None)
+}
+
+fn stale(
+    prover: &Prover,
+    mut checked: Checked,
+    admitted: &Admitted<'_>,
+) -> Result<(Checked, u64), Refusal> {
+    checked.answer.stale = true;
+    admitted.count(prover, &checked.answer);
+    let behind = prover.newest()?.published().batch().saturating_since(checked.answer.batch);
+    Ok((checked, behind))
 }

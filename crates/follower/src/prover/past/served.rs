@@ -2,11 +2,13 @@
 //!
 //! The store's policy says which they are. Whatever a copy lacks is proved as any past batch is.
 
+mod failures;
 mod room;
 mod tending;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -56,6 +58,8 @@ pub struct Served {
     pins: RwLock<BTreeMap<BatchNumber, Arc<ServedPin>>>,
     states: watch::Sender<States>,
     wanted: Notify,
+    /// Whether an operator has asked since the last round began.
+    is_awaited: AtomicBool,
     waiting: Arc<Gate>,
     turns: Turns,
     entries: Counter,
@@ -102,6 +106,7 @@ impl Served {
             pins: RwLock::default(),
             states: watch::Sender::default(),
             wanted: Notify::new(),
+            is_awaited: AtomicBool::new(false),
             waiting: Arc::new(waiting.with_places_of(ProofRequest::MAX_TAGS)),
             turns: Turns::new(host.workers.clone(), Lane::Reads, PROOFS_AT_ONCE),
             entries: host.metrics.counter("served_entries", help),
@@ -110,6 +115,11 @@ impl Served {
 
     pub fn pin(&self, batch: BatchNumber) -> Option<Arc<ServedPin>> {
         self.pins.read().get(&batch).cloned()
+    }
+
+    /// Those before `batch`, the latest first.
+    pub fn headers_before(&self, batch: BatchNumber) -> Vec<SignedHeader> {
+        self.pins.read().range(..batch).rev().map(|(_, pin)| pin.signed).collect()
     }
 
     pub fn cosigned(&self, header: &Header) -> Option<Cosigned> {
@@ -135,6 +145,7 @@ impl Served {
     pub async fn state_of(&self, batch: BatchNumber) -> Serving {
         let asked = Some(Instant::now());
         let mut states = self.states.subscribe();
+        self.is_awaited.store(true, Ordering::Relaxed);
         self.wanted.notify_one();
         let looked = async { states.wait_for(|states| states.as_of >= asked).await.is_ok() };
         let _or_it_is_busy = timeout(LOOKING_PATIENCE, looked).await;

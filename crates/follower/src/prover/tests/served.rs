@@ -149,3 +149,22 @@ async fn a_copy_gives_way_to_the_servers_own_tree_and_says_why() {
     until_state(&ledger, |state| *state == Serving::Declined).await;
     assert!(!has_copy(&disk));
 }
+
+#[tokio::test]
+async fn a_check_goes_back_to_a_served_pin_only_while_no_recent_root_is_cosigned() {
+    let ledger = ledger_with_a_served_pin().await;
+    let Running { server, .. } = serving(&ledger, &MemoryDisk::new()).await;
+    without_store(&ledger);
+    let newest = request(None, 0..4);
+    let found = server.fetch_cosigned(&newest, None).await.unwrap();
+    let AttestedAnswer { answer, attested } = &found.checked;
+    assert_eq!((answer.batch, answer.stale, found.behind), (PINNED, true, 105));
+    check(&ledger, answer, 0..4);
+    assert_eq!(ledger.trust.borrow().check(attested).unwrap().header, ledger.headers[5]);
+    // The pin has too few cosigners for this caller.
+    assert_eq!(server.fetch_cosigned(&newest, Some(2)).await.unwrap().behind, 0);
+
+    ledger.cosign(60).await;
+    server.root(Some(BatchNumber(60)), 1, PATIENCE).await.unwrap();
+    assert_eq!(server.fetch_cosigned(&newest, None).await.unwrap().behind, 50);
+}

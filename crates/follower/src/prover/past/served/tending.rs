@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use rootbook_protocol::{BatchNumber, Header};
 use rootbook_rpc::Refusal;
 use tokio::time::{Instant, timeout};
 
+use super::failures::Failures;
 use super::room::{Need, Room};
 use super::{ServedPin, Serving, States};
 use crate::prover::past::{Cosigned, Past, run_of};
@@ -48,6 +50,7 @@ struct Copy {
     source: Option<PastBatch>,
     /// So that a slice which the store cannot give holds up no other.
     next_slice: usize,
+    failures: Failures,
     cosignatures_read: Instant,
 }
 
@@ -88,6 +91,10 @@ pub async fn tend(host: &Host, past: Arc<Past>, settings: ServedSettings) -> ! {
             continue;
         };
         unread.reset();
+        if past.served.is_awaited.swap(false, Relaxed) {
+            // Whoever asks may have just mended the store.
+            tender.copies.values_mut().for_each(|copy| copy.failures = Failures::default());
+        }
         let batches = tender.round(&kept).await;
         let any = |is: fn(&Serving) -> bool| batches.values().any(is);
         let is_failing = any(|state| matches!(state, Serving::Failing { .. }));
@@ -202,6 +209,7 @@ impl Tender {
             header,
             source: Some(source),
             next_slice: 0,
+            failures: Failures::default(),
             cosignatures_read: Instant::now(),
         })
     }
@@ -238,9 +246,8 @@ impl Tender {
         if self.are_cosignatures_due(copy, &pin) {
             self.read_cosignatures(kept, copy, &pin).await;
         }
-        let lacking = pin.file.lacking();
-        let next = lacking.iter().find(|&&slice| slice >= copy.next_slice).or(lacking.first());
-        let Some(&slice) = next else { return Ok(Serving::Ready) };
+        let next = copy.failures.next(&pin.file.lacking(), copy.next_slice).map_err(failing)?;
+        let Some(slice) = next else { return Ok(Serving::Ready) };
         copy.next_slice = slice + 1;
         let source = self.source_of(kept, copy).await?;
         let threads = (&self.past.workers, Lane::History);
@@ -249,8 +256,10 @@ impl Tender {
                 // The file may have been removed, and is then made again.
                 self.past.served.pins.write().remove(&batch);
             }
+            copy.failures.note(slice, failure.to_string());
             return Err(failing(failure));
         }
+        copy.failures.forget(slice);
         let slices = copy.layout.slices();
         Ok(match pin.file.lacking().len() {
             0 => Serving::Ready,
