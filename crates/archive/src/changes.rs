@@ -116,16 +116,21 @@ impl HistoryStore {
         prefixes: &[Prefix],
         sink: Sink<'_>,
     ) -> Result<(), HistoryError> {
-        check_deltas(run, &batches)?;
         let sink = within(batches.clone(), sink);
-        let sink = decoding(prefixes, &sink);
-        let wanted = Wanted {
-            first: *batches.start(),
-            last: *batches.end(),
-            prefixes,
-            sink: &sink,
-            fronts: &[],
-        };
+        self.read_stretches(run, batches, prefixes, &decoding(prefixes, &sink)).await
+    }
+
+    /// The same for the stretches that have them, and may have others too.
+    pub(crate) async fn read_stretches(
+        &self,
+        run: Run,
+        batches: RangeInclusive<BatchNumber>,
+        prefixes: &[Prefix],
+        sink: RawSink<'_>,
+    ) -> Result<(), HistoryError> {
+        check_deltas(run, &batches)?;
+        let wanted =
+            Wanted { first: *batches.start(), last: *batches.end(), prefixes, sink, fronts: &[] };
         self.read_spans(run.spans(Level::Large, batches.clone()), wanted).await
     }
 

@@ -1,5 +1,6 @@
 //! The entries under a prefix at any batch: a snapshot's, with the changes since laid over them.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::iter;
 use std::ops::RangeInclusive;
@@ -18,7 +19,8 @@ use crate::prefix::Prefix;
 use crate::spacing::Spacing;
 use crate::spans::{Level, Run};
 use crate::store::HistoryStore;
-use crate::versions::{Version, is_one_entry};
+use crate::stretch::Stretch;
+use crate::versions::{Version, start_of};
 
 /// Enough to reach a lasting one at the first try.
 const SNAPSHOTS_AT_ONCE: usize = (Spacing::USUAL.large / Spacing::USUAL.snapshot) as usize;
@@ -186,23 +188,35 @@ impl HistoryStore {
         batches: RangeInclusive<BatchNumber>,
         prefixes: &[Prefix],
     ) -> Result<Vec<(Path, OpenRecord)>, HistoryError> {
-        let newest = Mutex::new(HashMap::<Tag, Version>::default());
-        let sink = |found: &[Version]| {
-            let mut newest = newest.lock();
-            for version in found.chunk_by(is_one_entry).filter_map(<[_]>::last) {
-                let known = newest.entry(version.record.tag).or_insert(*version);
-                if version.batch > known.batch {
-                    *known = *version;
+        let newest = Mutex::new((HashMap::<Tag, u32>::default(), Vec::<Version>::new()));
+        let sink = |stretch: Stretch| {
+            // A stretch that proves damaged gives nothing.
+            let mut found = Vec::new();
+            stretch.visit_last(prefixes, &batches, |version| found.push(version))?;
+            let (places, newest) = &mut *newest.lock();
+            for version in found {
+                let place = *places.entry(version.record.tag).or_insert(newest.len() as u32);
+                match newest.get_mut(place as usize) {
+                    Some(known) if version.batch > known.batch => *known = version,
+                    Some(_) => {}
+                    None => newest.push(version),
                 }
             }
+            Ok(())
         };
-        self.read_changes(run, batches, prefixes, &sink).await?;
-        let records = Vec::from_iter(newest.into_inner().into_values().map(|it| it.record));
+        self.read_stretches(run, batches.clone(), prefixes, &sink).await?;
+        let records = Vec::from_iter(newest.into_inner().1.into_iter().map(|it| it.record));
         let paths = OpenRecord::paths(Lanes::fastest(), &records);
         let mut changes = Vec::from_iter(paths.into_iter().zip(records));
-        changes.sort_unstable_by_key(|&(path, _)| path);
+        // They came in long runs, which this sort merges.
+        changes.sort_by(|one, next| compare(&one.0, &next.0));
         Ok(changes)
     }
+}
+
+/// The first word nearly always decides, and costs no call.
+fn compare(one: &Path, other: &Path) -> Ordering {
+    start_of(one).cmp(&start_of(other)).then_with(|| one.cmp(other))
 }
 
 fn lay_over(chunks: Vec<Vec<OpenRecord>>, changes: Vec<(Path, OpenRecord)>) -> Vec<OpenRecord> {
@@ -210,7 +224,10 @@ fn lay_over(chunks: Vec<Vec<OpenRecord>>, changes: Vec<(Path, OpenRecord)>) -> V
     let mut changes = changes.into_iter().peekable();
     for chunk in chunks {
         for (path, record) in OpenRecord::paths(Lanes::fastest(), &chunk).into_iter().zip(chunk) {
-            merged.extend(iter::from_fn(|| changes.next_if(|new| new.0 < path)).map(|new| new.1));
+            merged.extend(
+                iter::from_fn(|| changes.next_if(|new| compare(&new.0, &path).is_lt()))
+                    .map(|new| new.1),
+            );
             merged.push(changes.next_if(|change| change.0 == path).map_or(record, |it| it.1));
         }
     }

@@ -1,5 +1,7 @@
 //! Bytes of versions in order of path, which have passed their check and are not decoded yet.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_protocol::{BatchNumber, DecodeError, OpenRecord, Tag, decode_slice};
@@ -38,8 +40,7 @@ impl Stretch {
         wanted: &[Prefix],
         mut look: impl FnMut(Version),
     ) -> Result<(), DecodeError> {
-        let is_all_wanted = wanted.first().is_some_and(|it| it.depth() <= self.prefix.depth())
-            && Prefix::any_is(wanted, self.prefix.first_at(wanted[0].depth()));
+        let is_all_wanted = self.is_all_under(wanted);
         if self.form == Form::Chunk {
             let is_wanted = |tag: &Tag| is_all_wanted || Prefix::any_contains(wanted, &tag.path());
             return versions::visit(&self.bytes, self.first, is_wanted, look);
@@ -57,6 +58,31 @@ impl Stretch {
                 .for_each(take);
         }
         Ok(())
+    }
+
+    /// The same for only each entry's last version in `batches`.
+    pub fn visit_last(
+        &self,
+        wanted: &[Prefix],
+        batches: &RangeInclusive<BatchNumber>,
+        mut look: impl FnMut(Version),
+    ) -> Result<(), DecodeError> {
+        let look = |version: Version| {
+            if batches.contains(&version.batch) {
+                look(version);
+            }
+        };
+        if self.form == Form::Slice {
+            return self.visit(wanted, look);
+        }
+        let is_all_wanted = self.is_all_under(wanted);
+        let is_wanted = |tag: &Tag| is_all_wanted || Prefix::any_contains(wanted, &tag.path());
+        versions::visit_last(&self.bytes, (self.first, *batches.end()), is_wanted, look)
+    }
+
+    fn is_all_under(&self, wanted: &[Prefix]) -> bool {
+        wanted.first().is_some_and(|it| it.depth() <= self.prefix.depth())
+            && Prefix::any_is(wanted, self.prefix.first_at(wanted[0].depth()))
     }
 }
 

@@ -141,6 +141,35 @@ pub fn visit(
     Ok(())
 }
 
+/// The same for only each entry's last version up to batch `until`. No other amount is decoded.
+#[inline]
+pub fn visit_last(
+    bytes: &[u8],
+    (first, until): (BatchNumber, BatchNumber),
+    is_wanted: impl Fn(&Tag) -> bool,
+    mut look: impl FnMut(Version),
+) -> Result<(), DecodeError> {
+    let mut reader = Reader::new(bytes);
+    while !reader.rest().is_empty() {
+        let tag = Tag(reader.array()?);
+        let asset = u16::from_be_bytes(reader.array()?);
+        let count = read_varint(&mut reader)?;
+        ensure(count > 0, "an entry has no version")?;
+        let mut batch = first;
+        let mut last = None;
+        for _ in 0..count {
+            batch = batch.saturating_add(read_varint(&mut reader)?);
+            last = if batch <= until { Some((batch, reader.rest())) } else { last };
+            skip_amount(&mut reader)?;
+        }
+        if let Some((batch, amount)) = last.filter(|_| is_wanted(&tag)) {
+            let amount = read_amount(&mut Reader::new(amount))?;
+            look(Version { batch, record: OpenRecord { tag, asset, amount } });
+        }
+    }
+    Ok(())
+}
+
 impl<'a> Entry<'a> {
     /// Of a layer that begins with `layer_first`.
     #[inline]
@@ -299,6 +328,13 @@ mod tests {
         let mut bytes = Vec::new();
         encode(&versions, BatchNumber(7), &mut bytes);
         assert_eq!(decode(&bytes, BatchNumber(7)).as_ref(), Ok(&versions));
+        for until in [6, 7, 8, 1000, 8_000_006, 8_000_007, u64::MAX].map(BatchNumber) {
+            let mut lasts = Vec::new();
+            visit_last(&bytes, (BatchNumber(7), until), |_| true, |it| lasts.push(it)).unwrap();
+            let entries = versions.chunk_by(is_one_entry);
+            let expected = entries.filter_map(|entry| entry.iter().rfind(|it| it.batch <= until));
+            assert!(lasts.iter().eq(expected), "{until}");
+        }
         for place in (0..bytes.len()).filter(|&place| bytes[place] != 0xff) {
             let mut damaged = bytes.clone();
             damaged[place] = 0xff;
