@@ -74,7 +74,11 @@ impl Settings {
 #[serde(default, deny_unknown_fields)]
 pub struct PastSettings {
     /// Steps under way. One reads a header or its cosignatures, or rebuilds one cell of the tree.
+    /// That mostly waits for the store, and takes up to 45 MB.
     pub at_once: NonZero<u16>,
+    /// The entries that may be rebuilt in a second for portfolios, and as many for shorter proofs. Up to five
+    /// seconds' worth go at once. So a lone portfolio has every turn, and a crowd about one core.
+    pub entries_per_s: NonZero<u32>,
     /// A request whose tags are in more cells gets 413, unless its batch is held.
     pub cells_per_request: NonZero<usize>,
     /// Cells that may wait to be rebuilt for portfolios, which are proofs of over 16. A quarter as many
@@ -89,10 +93,18 @@ pub struct PastSettings {
 
 impl Default for PastSettings {
     fn default() -> Self {
-        let at_once = const { NonZero::new(4).unwrap() };
+        let at_once = const { NonZero::new(16).unwrap() };
+        let entries_per_s = const { NonZero::new(3_000_000).unwrap() };
         let cells_per_request = const { NonZero::new(256).unwrap() };
         let cells_in_line = const { NonZero::new(512).unwrap() };
-        Self { at_once, cells_per_request, cells_in_line, cache_mib: 64, wait_ms: 10_000 }
+        Self {
+            at_once,
+            entries_per_s,
+            cells_per_request,
+            cells_in_line,
+            cache_mib: 64,
+            wait_ms: 10_000,
+        }
     }
 }
 

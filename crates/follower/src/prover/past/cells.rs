@@ -129,6 +129,7 @@ impl Past {
             Err(error) => return Err(self.explain(batch.front().header().batch, error).await),
         };
         self.rebuilt_cells.inc();
+        job.allowance.spend(cell.records.len() as u64);
         // The least weight keeps their number low on a small ledger.
         let bytes = size_of_val(&*cell.records) + size_of_val(&*cell.leaves);
         self.cells.put(key, cell.clone(), bytes.max(16 << 10));

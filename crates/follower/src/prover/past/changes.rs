@@ -84,7 +84,7 @@ impl Past {
         }
     }
 
-    /// A round may take seconds, so lists get only half of the turns.
+    /// A round may take seconds, so lists get only a few of the turns.
     async fn in_list_turn<T, F>(
         self: &Arc<Self>,
         step: impl FnOnce(Arc<Self>) -> F,

@@ -4,6 +4,7 @@
 //! steps, which take turns on low-priority threads. A request holds little between its steps.
 //! Proofs of a few cells, portfolios and lists of changes each have a line, and none gets every turn.
 
+mod allowance;
 mod cells;
 mod changes;
 mod cosignatures;
@@ -95,6 +96,7 @@ impl Past {
     ) -> Arc<Self> {
         let help = "Cells rebuilt from the store, for proofs under past batches";
         let turns = usize::from(settings.past.at_once.get());
+        let rate = settings.past.entries_per_s;
         let cells = settings.past.cells_in_line.get();
         Arc::new(Self {
             served: Served::new(host),
@@ -106,11 +108,21 @@ impl Past {
             settings: settings.past,
             queue: Gate::new(settings.pinned_requests_at_once, "requests about past batches"),
             waiting: Gate::new(WAITING_PROOFS, "proofs under past batches"),
-            short_line: Line::new(cells.div_ceil(4), "cells to rebuild for short proofs", turns),
-            long_line: Line::new(cells, "cells to rebuild for portfolios", (turns - 1).max(1)),
+            short_line: Line::new(
+                cells.div_ceil(4),
+                "cells to rebuild for short proofs",
+                turns,
+                rate,
+            ),
+            long_line: Line::new(
+                cells,
+                "cells to rebuild for portfolios",
+                (turns * 3 / 4).max(1),
+                rate,
+            ),
             slices: Arc::new(Gate::new(SLICES_AT_ONCE, "slices of past batches")),
             turns: Arc::new(Semaphore::new(turns)),
-            list_turns: Arc::new(Semaphore::new(turns.div_ceil(2))),
+            list_turns: Arc::new(Semaphore::new(turns.isqrt())),
             large_cells: Semaphore::new(1),
             complained: Mutex::default(),
             ancestor: Mutex::default(),

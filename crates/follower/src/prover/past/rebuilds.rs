@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::num::NonZero;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use rootbook_rpc::Refusal;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::allowance::Allowance;
 use crate::prover::gate::{Gate, OwnedPass};
 use crate::prover::proving::Walk;
 
@@ -47,6 +49,8 @@ pub struct Line {
     limit: usize,
     /// Its share of the turns at the store.
     turns: Semaphore,
+    /// In entries.
+    allowance: Arc<Allowance>,
     rebuilds: Mutex<BTreeMap<CellKey, Weak<Rebuild>>>,
 }
 
@@ -68,6 +72,8 @@ pub struct Job {
     pub prefix: Prefix,
     pub key: CellKey,
     pub cost: usize,
+    /// Its line's.
+    pub allowance: Arc<Allowance>,
     rebuild: Weak<Rebuild>,
 }
 
@@ -101,11 +107,17 @@ impl Drop for Place {
 }
 
 impl Line {
-    pub fn new(cells: usize, what: &'static str, turns: usize) -> Arc<Self> {
+    pub fn new(
+        cells: usize,
+        what: &'static str,
+        turns: usize,
+        entries_per_s: NonZero<u32>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             room: Arc::new(Gate::new(cells, what)),
             limit: cells,
             turns: Semaphore::new(turns),
+            allowance: Arc::new(Allowance::new(entries_per_s)),
             rebuilds: Mutex::default(),
         })
     }
@@ -151,7 +163,8 @@ impl Line {
         for (own, key, prefix, cost, _room) in added {
             let place = Place { line: self.clone(), key, rebuild: Arc::downgrade(&own), _room };
             let rebuild = place.rebuild.clone();
-            let job = Job { batch: batch.clone(), prefix, key, cost, rebuild };
+            let allowance = self.allowance.clone();
+            let job = Job { batch: batch.clone(), prefix, key, cost, allowance, rebuild };
             let task = tokio::spawn(in_turn(place, work(job)));
             own.task.get_or_init(|| AbortOnDropHandle::new(task));
             joined.push(own);
@@ -162,6 +175,7 @@ impl Line {
 
 async fn in_turn(place: Place, work: impl Future<Output = Result<Served, Refusal>>) {
     let share = place.line.turns.acquire().await;
+    place.line.allowance.until_free().await;
     let Served(answers) = work.await.unwrap_or_else(|refusal| {
         let askers = take_askers(&place.rebuild).into_iter();
         Served(askers.map(|asker| (asker.answers, Err(refusal.clone()))).collect())
