@@ -83,13 +83,19 @@ impl Job<'_> {
 
         if is_printed {
             let copy = asker.past.copy_period(order, scratch).await?;
-            let lines = Lines::default();
+            let lines = Lines::to(std::io::stdout())?;
             let writer = |_| Writer::new(Format::Json, lines.line(), HELD_BYTES).on_one_line(true);
-            let mut count = 0;
-            while let Some(accounts) = groups.next(COPIED_AT_ONCE)? {
-                let credentials = asker.credentials(&accounts, closing).await?;
-                count += copy.statements(&credentials, writer).await?.len() as u64;
-            }
+            let printing = async {
+                let mut count = 0;
+                while let Some(accounts) = groups.next(COPIED_AT_ONCE)? {
+                    let credentials = asker.credentials(&accounts, closing).await?;
+                    count += copy.statements(&credentials, writer).await?.len() as u64;
+                }
+                anyhow::Ok(count)
+            };
+            let count = printing.await;
+            lines.finish().context("cannot write the statements")?;
+            let count = count?;
             note(format_args!("Printed {}.", counted(count, "statement", "statements")));
             return Ok(ExitCode::SUCCESS);
         }
