@@ -228,7 +228,7 @@ impl ProofServer {
     }
 
     /// For a call that has just begun. A server that is only slow to answer it is not silent.
-    pub(super) async fn until_silent(&self) {
+    pub async fn until_silent(&self) {
         let mut pause = Self::QUIET;
         loop {
             sleep(pause).await;
@@ -241,7 +241,7 @@ impl ProofServer {
     }
 
     /// Whether to ask others first. Now and then it says no, so that one call finds out if it is back.
-    pub(super) fn is_passed_over(&self) -> bool {
+    pub fn is_passed_over(&self) -> bool {
         match &mut *self.silent.lock() {
             Some(since) if since.elapsed() >= PASSED_OVER => {
                 *since = Instant::now();

@@ -17,9 +17,17 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub async fn follow(shared: Arc<Shared>, batch: BatchNumber) {
     let mut watch = Watch { shared: &shared, batch, cosigned: false, wanted: 0 };
     watch.wanted = shared.oracle.trust.require.iter().map(|one| one.at_least).max().unwrap_or(0);
-    let in_turn = shared.servers.iter().cycle().skip(batch.0 as usize % shared.servers.len());
-    for server in in_turn {
-        match watch.turn(server).await {
+    let mut servers = Vec::from_iter(&shared.servers);
+    servers.rotate_left(batch.0 as usize % shared.servers.len());
+    servers.sort_by_cached_key(|server| server.is_passed_over());
+    for (tried, server) in servers.iter().cycle().enumerate() {
+        // As a user's client does. The last is waited for, since all may be only busy.
+        let turn = tokio::select! {
+            biased;
+            turn = watch.turn(server) => turn,
+            () = server.until_silent(), if tried + 1 < servers.len() => continue,
+        };
+        match turn {
             Ok(true) | Err(Failure::Fetch(FetchError::TooOld(_))) => return,
             Err(Failure::Wrong(what)) => return shared.record(|tally| tally.wrong(what)),
             Ok(false) => {}
