@@ -1,6 +1,6 @@
 # One bad bit in a relay's only batch blocks a restart
 
-**Status:** a fix is in, but its script has not been run on it, so it stays listed
+**Status:** fixed
 
 **Found by** a model that checked the promises from outside. Simulator seeds 9202675 and 9204445 are this.
 
@@ -10,4 +10,4 @@
 
 **Fix** I had thought that the relay cannot tell a ledger at genesis from one whose later batches it has lost. But its file of headers still has the damaged batch's header, which `restore` already reads from a stopped relay. A running one now shows that too. Seed 58 of `--ranges` met this bug.
 
-**Test** `testing/known/admitted/bad-bit-in-a-relays-only-batch-blocks-a-restart.py`, expected to fail.
+**Test** `a_relay_whose_only_batch_is_damaged_still_shows_its_header`, in `crates/feed/tests/feed/relaying.rs`.

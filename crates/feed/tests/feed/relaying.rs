@@ -425,3 +425,23 @@ async fn a_relay_that_was_not_posted_a_cosignature_answers_for_it_before_it_is_s
     relays[0].stop.cancel();
     assert_eq!(calls::cosignatures_of(&asked, header.batch).await.unwrap(), posted);
 }
+
+/// It counted as an emptied witness. A restarted ledger then waited for it, and it for the ledger.
+#[tokio::test(start_paused = true)]
+async fn a_relay_whose_only_batch_is_damaged_still_shows_its_header() {
+    let (cluster, chain) = (Cluster::new(1, 1), Chain::new(BatchNumber(0)));
+    let ledger = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let disk = MemoryDisk::new();
+    let relay = cluster.relay("relay-1", &disk);
+    assert_eq!(status_of(&cluster).await, (State::Ready, Some(BatchNumber(0))));
+    ledger.stop.cancel();
+    relay.stop.cancel();
+    relay.task.await.unwrap().unwrap();
+
+    disk.flip_bit("archive/000000000000.batch", 800);
+    let _relay = cluster.relay("relay-1", &disk);
+    assert_eq!(status_of(&cluster).await.1, None, "the damage went unseen");
+    let relay = cluster.peer("ledger-1", "relay-1");
+    let seen = calls::newest_seen(&relay, std::time::Duration::from_secs(1)).await.unwrap();
+    assert_eq!((seen.newest, seen.is_unconfirmed), (Some(chain.signed(BatchNumber(0))), false));
+}
