@@ -24,7 +24,11 @@ fi
 
 cc -O2 -shared -fPIC -o "$scratch/slow_disk.so" "$here/slow_disk.c"
 sysctl -q net.ipv4.tcp_slow_start_after_idle="${SLOW_START_AFTER_IDLE:-0}"
-ENTRIES=${ENTRIES:-$((8000000 / part))} found --provers 2 --relays "$relays" --auditors "$auditors"
+# Linux's usual limits on a socket's buffers.
+sysctl -q net.ipv4.tcp_wmem="4096 16384 $(((${SEND_MIB:-4} << 20) / part))" \
+    net.ipv4.tcp_rmem="4096 131072 $(((${RECEIVE_MIB:-6} << 20) / part))"
+ENTRIES=${ENTRIES:-$((8000000 / part))} found --max-rows 500000 \
+    --provers 2 --relays "$relays" --auditors "$auditors"
 
 # settle NODE TABLE LINE...
 settle() {
@@ -39,7 +43,7 @@ run() {
 
 for n in 1 2 3; do run ledger-$n "${cores[n - 1]}"; done
 for n in $(seq "$relays"); do
-    taskset -c "${cores[6]}" python3 "$here/far_link.py" 100 $((1280 / part)) "$n" &
+    taskset -c "${cores[6]}" python3 "$here/far_link.py" 100 $((${LINK_MBIT_S:-1280} / part)) "$n" &
     pids[link-$n]=$!
     until ip route replace "10.9.$n.2" dev "far$n" congctl "${CONGESTION:-cubic}" 2>/dev/null; do
         sleep 0.1
@@ -66,7 +70,7 @@ until_ready
 # measure LABEL SECONDS
 measure() {
     local report
-    report=$(load "${cores[7]}" --streamed --traffic skewed --changes $((50000 / part)) \
+    report=$(load "${cores[7]}" --streamed --traffic "${TRAFFIC:-skewed}" --changes $((${CHANGES:-50000} / part)) \
         --proof-rate $((8000 / part)) --seconds "$2" --skip-final-root --json \
         ${TABLES:+--table "$TABLES/${1// /-}.md"} 2>>"$scratch/load.log") ||
         tail -n 3 "$scratch/load.log"

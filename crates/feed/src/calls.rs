@@ -30,6 +30,9 @@ pub const CACHED_ONLY: &str = "rootbook-cached-only";
 /// In an answer to [`Route::Seen`]: the server's disk is new, so an earlier one may have held more.
 pub(crate) const UNCONFIRMED: &str = "rootbook-unconfirmed";
 
+/// In the answer to a report: the server wants the auditor's cosignatures, whichever others get them.
+pub const WANTS_COSIGNATURES: &str = "rootbook-wants-cosignatures";
+
 /// Above a cosignature for every part of 500 auditors.
 const MAX_BATCH_COSIGNATURES_BYTES: usize = 8 << 20;
 
@@ -198,8 +201,10 @@ pub(crate) async fn evidence(server: &Peer, name: &str) -> Result<Bytes, CallErr
     server.get(&path).timeout(EVIDENCE_TIMEOUT).bytes(EVIDENCE_BYTES).await
 }
 
-pub async fn post_report(server: &Peer, report: &impl Serialize) -> Result<(), CallError> {
-    deliver(server.post_json(Route::PostReport.path(), report), TIMEOUT).await
+/// Says whether the server [wants](WANTS_COSIGNATURES) every auditor's cosignatures.
+pub async fn post_report(server: &Peer, report: &impl Serialize) -> Result<bool, CallError> {
+    let call = server.post_json(Route::PostReport.path(), report).repeatable().timeout(TIMEOUT);
+    Ok(call.send().await?.headers().contains_key(WANTS_COSIGNATURES))
 }
 
 /// Once this returns, the evidence is on the feed server's disk.

@@ -88,7 +88,8 @@ pub struct ClientSettings {
     /// fetched from there as well. With 0, a follower does not hear when other sources get a batch, and
     /// leaves its own only if that fails or falls behind.
     pub hedge_ms: u64,
-    /// How many streams an auditor reads while it is far behind.
+    /// How many streams an auditor reads while it is far behind, or its batches are over 16 times
+    /// `check_bytes`.
     pub catch_up_streams: usize,
     /// Slices are passed on in groups of this size. The default is large enough to be worth waking
     /// a thread, and only two milliseconds of a gigabit link.

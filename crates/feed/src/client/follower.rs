@@ -6,20 +6,16 @@ use rootbook_protocol::{BatchNumber, Form, SignedHeader, SliceRange};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::merger::{Merger, Part, Slice};
+use super::merger::{Merger, Part, Passed, Slice};
 use super::probe::StreamState;
 use super::reading::Subscription;
 use super::{FeedClient, FeedError, Sources, catch_up};
 use crate::Batch;
 use crate::frames::Extra;
 
-/// Parts fetched ahead of the consumer: 7 to 14 batches of 50,000 changes. A follower that is
-/// catching up then has work in hand for the round trip that a lost packet costs.
-const READ_AHEAD_PARTS: usize = 128;
-
 /// Every batch after a given one, in order, whichever sources fail. Dropping it ends the stream.
 pub struct Follower {
-    parts: mpsc::Receiver<Result<Part, FeedError>>,
+    parts: mpsc::UnboundedReceiver<Passed>,
     arriving: Option<Batch>,
     ended: Option<FeedError>,
     state: Arc<StreamState>,
@@ -46,8 +42,8 @@ impl FeedClient {
         extra: Extra,
     ) -> Follower {
         assert!(range.fits(after.header.slicing), "the ledger has no such slices");
-        let (sender, parts) = mpsc::channel(READ_AHEAD_PARTS);
-        let merger = Merger::new(after, range, sender);
+        let (sender, parts) = mpsc::unbounded_channel();
+        let merger = Merger::new(after, range, self.0.settings.check_bytes, sender);
         let subscription = Subscription { client: self.clone(), form, extra, merger };
         let state = Arc::new(StreamState::at(after.header.batch));
         let main = state.clone();
@@ -61,7 +57,7 @@ impl FeedClient {
                 Err(evidence) => FeedError::Contradiction(evidence),
             };
             main.progress.lock().source = None;
-            subscription.merger.end(error).await;
+            subscription.merger.end(error);
         });
         Follower { parts, arriving: None, ended: None, state, _task: AbortOnDropHandle::new(task) }
     }
@@ -90,7 +86,7 @@ impl Follower {
         }
         let mut part = self.parts.recv().await.expect("the task ends only after it sends an error");
         loop {
-            let arriving = match part {
+            let arriving = match part.map(|(part, _room)| part) {
                 Ok(Part::Start(batch)) => self.arriving.insert(batch),
                 Ok(Part::Slices(slices)) => {
                     let arriving = self.arriving.as_mut().expect("a start comes first");

@@ -31,11 +31,12 @@ pub(super) fn next_best(client: &FeedClient, main: &StreamState) -> Option<Peer>
 }
 
 /// Keeps `heads` up to date for the [next best](next_best) source and the
-/// [rivals](FeedClient::rivals), and tells the client which of those are tardy.
+/// [rivals](FeedClient::rivals), and, if it `finds_tardy`, tells the client which of those are.
 pub(super) async fn listen(
     client: &FeedClient,
     main: &StreamState,
     heads: &watch::Sender<Heads>,
+    finds_tardy: bool,
 ) -> Infallible {
     let (sender, mut words) = mpsc::channel::<Word>(UNREAD_HEADS);
     let mut listeners = BTreeMap::<String, _>::new();
@@ -78,7 +79,9 @@ pub(super) async fn listen(
                 }
             }
         }
-        *client.0.tardy.lock() = punctuality.tardy();
+        if finds_tardy {
+            *client.0.tardy.lock() = punctuality.tardy();
+        }
     }
 }
 

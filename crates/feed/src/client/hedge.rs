@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 use rootbook_io::reached;
-use rootbook_protocol::{BatchNumber, Evidence};
+use rootbook_protocol::{BatchNumber, Evidence, SliceRange};
 use rootbook_rpc::Peer;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -27,9 +27,17 @@ const FIRST_LATENESS: Duration = Duration::from_millis(250);
 /// A follower that is usually later than this is slow from every source, or the probe will move it.
 const MOST_LATENESS: Duration = Duration::from_millis(500);
 
-/// Backs up the stream that `main` measures. Ends only on a contradiction.
+enum Arrival {
+    /// After this long, and whether the main stream brought it.
+    Timed(Duration, bool),
+    Untimed,
+    FarBehind,
+}
+
+/// Backs up the stream of `range` that `main` measures. Ends only on a contradiction.
 pub(super) async fn run(
     subscription: &Subscription,
+    range: SliceRange,
     main: &StreamState,
     mut heads: watch::Receiver<Heads>,
 ) -> Evidence {
@@ -57,62 +65,64 @@ pub(super) async fn run(
                 Ok(()) = starting.changed(), if second.is_terminated() => {
                     reached!("feed: a second source is asked for a late batch");
                     let source = starting.borrow_and_update().clone().expect("it has been sent");
-                    second.set(read_once(subscription, main, source).fuse());
+                    second.set(read_once(subscription, range, main, source).fuse());
                 }
                 arrival = &mut timing => break arrival,
             }
         };
-        if let Some((took, is_from_main)) = arrival {
-            if is_from_main {
-                second.set(Fuse::terminated());
-            }
+        if let Arrival::Timed(_, true) | Arrival::FarBehind = arrival {
+            second.set(Fuse::terminated());
+        }
+        if let Arrival::Timed(took, _) = arrival {
             // It rises at once, so that a follower whose own link is slow stops asking twice.
             usual = took.max((7 * usual + took) / 8).min(subscription.client.stall());
         }
     }
 }
 
-/// Calls `hedge` if `batch` is late. Gives how long it took, and whether the main stream brought
-/// it.
+/// Calls `hedge` if `batch` is late.
 async fn time_arrival(
     Subscription { merger, client, .. }: &Subscription,
     main: &StreamState,
     batch: BatchNumber,
     patience: Duration,
     hedge: impl FnOnce(),
-) -> Option<(Duration, bool)> {
+) -> Arrival {
     if batch > merger.last().header.batch + MOST_BATCHES_BEHIND {
-        return None;
+        return Arrival::FarBehind;
     }
     let heard_at = Instant::now();
     loop {
         let before = main.progress.lock().total_bytes;
         if timeout(patience, main.finished(batch)).await.is_ok() {
-            return Some((heard_at.elapsed(), true));
+            return Arrival::Timed(heard_at.elapsed(), true);
         }
         let progress = main.progress.lock();
         // A very large batch is late from any source, though its bytes come as fast as ever.
         let is_flowing = progress.total_bytes - before > progress.last_batch_bytes;
-        if !is_flowing && !merger.is_full() {
+        if !is_flowing && !progress.is_waiting() && !merger.is_full() {
             break;
         }
     }
     if merger.last().header.batch >= batch {
-        return None;
+        return Arrival::Untimed;
     }
     hedge();
-    timeout(client.stall(), merger.passed(batch)).await.ok()?;
-    Some((heard_at.elapsed(), main.has_finished(batch)))
+    match timeout(client.stall(), merger.passed(batch)).await {
+        Ok(()) => Arrival::Timed(heard_at.elapsed(), main.has_finished(batch)),
+        Err(_) => Arrival::Untimed,
+    }
 }
 
 async fn read_once(
     subscription: &Subscription,
+    range: SliceRange,
     main: &StreamState,
     source: Peer,
 ) -> Option<Evidence> {
     let state = Arc::new(StreamState::at(subscription.merger.last().header.batch));
     *main.second.lock() = Arc::downgrade(&state);
-    match Reading::new(subscription, subscription.merger.range, &state).read(&source).await {
+    match Reading::new(subscription, range, &state).read(&source).await {
         Err(Miss::Ledger(evidence)) => Some(evidence),
         Ok(_) | Err(Miss::Source(_)) => None,
     }

@@ -106,6 +106,8 @@ pub(super) struct Progress {
     activity: Activity,
     /// For the consumer, since the last probe. Every batch is checked, so that is not remembered.
     has_waited: bool,
+    /// Whether the consumer has left this connection unread for seconds.
+    pub(super) has_idled: bool,
     pub(super) advice: Option<Advice>,
 }
 
@@ -122,6 +124,7 @@ impl Progress {
             last_batch_bytes: 0,
             activity: Activity::Receiving,
             has_waited: false,
+            has_idled: false,
             advice: None,
         }
     }
@@ -143,9 +146,14 @@ impl Progress {
         self.activity = activity;
     }
 
+    /// For the consumer, or for the streams of earlier slices.
+    pub(super) fn is_waiting(&self) -> bool {
+        self.activity == Activity::WaitingForConsumer
+    }
+
     /// Whether falling behind since the last call may be our own fault, and not the source's.
     fn take_own_delay(&mut self) -> bool {
-        let is_waiting = self.activity == Activity::WaitingForConsumer;
+        let is_waiting = self.is_waiting();
         mem::replace(&mut self.has_waited, is_waiting) || self.activity == Activity::Checking
     }
 }

@@ -14,7 +14,7 @@ use rootbook_io::trace::Stage;
 use rootbook_protocol::{AssetList, Encoded, Evidence, Form, FrameKind, LinkError, Published};
 use rootbook_protocol::{SignedHeader, SliceRange};
 use rootbook_rpc::{CallError, Peer, Route};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::handle::Round;
 use super::merger::{Merger, Slice};
@@ -26,6 +26,9 @@ use crate::{Batch, Inserts};
 
 /// A source that is alive but sends no more of a batch has stalled all the same.
 const MAX_HEARTBEATS_BETWEEN_SLICES: usize = 3;
+/// What a stream reads on while the streams of earlier slices are not done: its share of a batch of
+/// 700,000 changes.
+const MOST_WAITING_BYTES: usize = 6 << 20;
 
 /// What all the streams of one follower share.
 pub(super) struct Subscription {
@@ -99,7 +102,12 @@ impl<'a> Reading<'a> {
                     evidence = overlap => Err(Miss::Ledger(evidence)),
                 };
                 self.progress.lock().source = None;
+                let has_idled = mem::take(&mut self.progress.lock().has_idled);
                 match ended {
+                    // A server hangs up on a reader that has stopped, as one does while it restores.
+                    Err(Miss::Source(CallError::Broken(_))) if has_idled => {
+                        better = Some(Move { to: source, from: None })
+                    }
                     // A source that is far ahead looks best, and may be the one that pruned the
                     // batch. Going back to it would keep the round from ever reaching a conclusion.
                     Ok(advice) => {
@@ -120,8 +128,8 @@ impl<'a> Reading<'a> {
         }
     }
 
-    /// Goes on reading the stream that is left until the next has brought a batch. A new connection
-    /// takes several round trips over its first, and a new relay moves most followers at once.
+    /// Goes on reading the stream that is left until the next is level with it. A new connection
+    /// takes several round trips over its first batch, and a new relay moves most followers at once.
     /// Ends only on a contradiction.
     fn overlap(&self, left: Option<Connection>) -> impl Future<Output = Evidence> + use<'a> {
         let Self { client, form, extra, merger, range, last, state: main, .. } = *self;
@@ -131,9 +139,15 @@ impl<'a> Reading<'a> {
             let state = &StreamState::at(last.header.batch);
             let progress = &state.progress;
             let mut old = Reading { client, form, extra, merger, range, last, state, progress };
+            let level = async {
+                main.finished(last.header.batch + 1).await;
+                while !main.has_finished(merger.last().header.batch) {
+                    main.finished(merger.last().header.batch).await;
+                }
+            };
             tokio::select! {
                 biased;
-                _ = timeout(client.stall(), main.finished(last.header.batch + 1)) => {}
+                _ = timeout(client.stall(), level) => {}
                 Err(Miss::Ledger(evidence)) = old.read_on(left) => return evidence,
             }
             pending().await
@@ -273,6 +287,7 @@ impl<'a> Reading<'a> {
         published: &Published,
     ) -> Result<Option<Peer>, Miss> {
         let (mut group, mut group_bytes, mut batch_bytes) = (Vec::new(), 0, 0);
+        let (mut waiting, mut waiting_bytes) = (VecDeque::new(), 0);
         for slice in self.range.slices() {
             let (kind, bytes) = tokio::select! {
                 biased;
@@ -295,13 +310,24 @@ impl<'a> Reading<'a> {
                 }
                 _ => return Err(malformed("a frame is out of place").into()),
             });
-            if group_bytes >= self.client.0.settings.check_bytes || slice == self.range.last() {
-                batch_bytes += mem::take(&mut group_bytes) as u64;
-                if slice == self.range.last() {
-                    *self.client.0.supplier.lock() = Some(source.name().into());
-                    self.client.0.tracer.delivered(published.batch().0, source.name(), batch_bytes);
-                }
-                let (first, group) = (slice + 1 - group.len(), mem::take(&mut group));
+            let is_last = slice == self.range.last();
+            if group_bytes >= self.client.0.settings.check_bytes || is_last {
+                batch_bytes += group_bytes as u64;
+                waiting_bytes += group_bytes;
+                let first = slice + 1 - group.len();
+                waiting.push_back((first, mem::take(&mut group), mem::take(&mut group_bytes)));
+            }
+            if is_last {
+                *self.client.0.supplier.lock() = Some(source.name().into());
+                self.client.0.tracer.delivered(published.batch().0, source.name(), batch_bytes);
+            }
+            // A stream that stopped for the earlier ones would shut its window, and leave its link idle.
+            while let Some((first, group, bytes)) = waiting.pop_front_if(|(first, ..)| {
+                is_last
+                    || waiting_bytes > MOST_WAITING_BYTES
+                    || self.merger.has_reached(published.batch(), *first)
+            }) {
+                waiting_bytes -= bytes;
                 self.pass_on(self.merger.slices(published.signed, first, group)).await?;
             }
         }
@@ -316,8 +342,11 @@ impl<'a> Reading<'a> {
             return taken.map_err(Miss::Ledger);
         }
         self.progress.lock().begin(Activity::WaitingForConsumer);
+        let began = Instant::now();
         let taken = offer.await;
-        self.progress.lock().begin(Activity::Receiving);
+        let mut progress = self.progress.lock();
+        progress.begin(Activity::Receiving);
+        progress.has_idled |= began.elapsed() > self.client.stall();
         taken.map_err(Miss::Ledger)
     }
 }

@@ -35,6 +35,8 @@ pub(super) struct Shared {
     pub(super) settings: ServerSettings,
     /// By member and kind of request. Each request under way holds a clone of its entry.
     pub(super) slots: Mutex<BTreeMap<String, Arc<()>>>,
+    /// Each reader of cosignatures that wants every auditor's from this server holds a clone.
+    pub(super) all_wanted: Arc<()>,
     pub(super) obstacles: Arc<Obstacles>,
     pub(super) streams_end: CancellationToken,
 }
@@ -82,11 +84,12 @@ impl FeedServer {
             cosignatures,
             inbox,
             accusations,
-            turns: Turns::new(latencies.clone()),
+            turns: Turns::new(settings.quickest_first.then(|| latencies.clone())),
             latencies,
             pieces,
             settings,
             slots,
+            all_wanted: Arc::default(),
             obstacles: Arc::default(),
             streams_end,
         }))

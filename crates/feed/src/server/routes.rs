@@ -15,7 +15,8 @@ use super::stored_pieces::stored_piece;
 use super::streams::Manner;
 use super::{FeedServer, streams, unreadable};
 use crate::archive::Wanted;
-use crate::calls::{CACHED_ONLY, Cosigner, MAX_COSIGNATURES, MAX_GAPS, TracedReport, joined};
+use crate::calls::{CACHED_ONLY, Cosigner, MAX_COSIGNATURES, MAX_GAPS, TracedReport};
+use crate::calls::{WANTS_COSIGNATURES, joined};
 use crate::cosignature_store::Due;
 use crate::frames::Extra;
 use crate::{Chunks, MAX_HEADERS, Unaccepted};
@@ -72,7 +73,6 @@ impl FeedServer {
             }
             (Route::Stream, [text, ..]) => {
                 let (form, range) = (form(text)?, query(&uri, "slices")?);
-                let pace = if caller.role.is_auditor() { settings.pace_bytes_per_s } else { 0 };
                 let extra = Extra::named(query(&uri, "extra")?);
                 let warm = heartbeat.min(KEEP_WARM);
                 let heartbeat = if extra == Extra::None { heartbeat } else { warm };
@@ -83,8 +83,10 @@ impl FeedServer {
                     extra,
                     reach,
                     heartbeat,
-                    pace_bytes_per_s: pace,
-                    place: (pace > 0 && settings.quickest_first)
+                    pace_bytes_per_s: settings.pace_bytes_per_s,
+                    place: caller
+                        .role
+                        .is_auditor()
                         .then(|| self.0.turns.join(PublicKey(caller.key))),
                 };
                 let stream = streams::batches(source.clone(), from()?, range, manner);
@@ -118,7 +120,9 @@ impl FeedServer {
             (Route::Cosignatures, _) => {
                 let stream =
                     streams::cosignatures(cosignatures.clone(), source.clone(), from()?, heartbeat);
-                self.limited(&caller, async { Ok(stream) }).await
+                let wish = query(&uri, "all")?.unwrap_or(false).then(|| self.0.all_wanted.clone());
+                self.limited(&caller, async { Ok(stream.inspect(move |_| _ = &wish).boxed()) })
+                    .await
             }
             (Route::BatchCosignatures, [batch, ..]) => {
                 let batch = parse(batch, "the batch")?;
@@ -162,7 +166,11 @@ impl FeedServer {
                 let TracedReport { report, notes } = read_json(request, MAX_REPORT_BYTES).await?;
                 self.0.latencies.keep_notes(&caller.name, notes);
                 inbox.keep_report(&caller.name, report);
-                Ok(reply::empty())
+                let mut answer = reply::empty();
+                if Arc::strong_count(&self.0.all_wanted) > 1 {
+                    answer.headers_mut().insert(WANTS_COSIGNATURES, 1.into());
+                }
+                Ok(answer)
             }
             (Route::PostEvidence, _) => {
                 let _slot = self.take_slot(&caller, "evidence", 1)?;

@@ -37,7 +37,7 @@ pub(super) struct Manner {
     pub(super) reach: Reach,
     pub(super) heartbeat: Duration,
     pub(super) pace_bytes_per_s: u64,
-    /// An auditor's, if they take turns.
+    /// An auditor's.
     pub(super) place: Option<Place>,
 }
 
@@ -141,8 +141,9 @@ impl Cursor {
         self.paused_until = Instant::now() + self.source.precedence.pause(reader, batch, newest);
         // A reader that is behind keeps its connection busy, and TCP then finds the pace itself.
         let is_newest = self.next > head.batch();
-        let pace = if is_newest { pace_bytes_per_s } else { 0 };
-        let turn = self.manner.place.as_ref().map_or(Turn::WHOLE, Place::turn);
+        let place = self.manner.place.as_ref().filter(|_| is_newest);
+        let pace = place.map_or(0, |place| pace_bytes_per_s / place.streams() as u64);
+        let turn = place.map_or(Turn::WHOLE, Place::turn);
         let slices = slices(held, form, self.range, extra);
         let slices = paced(slices, self.range.slices().count(), pace, turn);
         Ok(ready(front).chain(slices.map_ok(ready).try_flatten()).boxed())

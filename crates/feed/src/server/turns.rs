@@ -17,7 +17,8 @@ use super::pace::Turn;
 const SHORTEST_TURN: f64 = 0.5;
 
 pub(super) struct Turns {
-    latencies: Arc<Latencies>,
+    /// `None` if all are sent a batch at once.
+    latencies: Option<Arc<Latencies>>,
     /// How many streams each auditor has open.
     readers: Mutex<BTreeMap<PublicKey, usize>>,
 }
@@ -29,7 +30,7 @@ pub(super) struct Place {
 }
 
 impl Turns {
-    pub(super) fn new(latencies: Arc<Latencies>) -> Arc<Self> {
+    pub(super) fn new(latencies: Option<Arc<Latencies>>) -> Arc<Self> {
         Arc::new(Self { latencies, readers: Mutex::default() })
     }
 
@@ -40,11 +41,17 @@ impl Turns {
 }
 
 impl Place {
+    /// The auditor's, which share its pace.
+    pub(super) fn streams(&self) -> usize {
+        self.turns.readers.lock()[&self.auditor]
+    }
+
     /// Those whose last cosignature came soonest go first. A second turn counts against its auditor,
     /// so two change places only if that gains.
     pub(super) fn turn(&self) -> Turn {
+        let Some(latencies) = &self.turns.latencies else { return Turn::WHOLE };
         let mut readers = Vec::from_iter(self.turns.readers.lock().keys().copied());
-        readers.sort_by_cached_key(|key| self.turns.latencies.of_late(key).unwrap_or(u64::MAX));
+        readers.sort_by_cached_key(|key| latencies.of_late(key).unwrap_or(u64::MAX));
         let first = (2 * readers.len()).div_ceil(3);
         let share = first as f64 / readers.len() as f64;
         match readers[..first].contains(&self.auditor) {

@@ -147,3 +147,66 @@ async fn going_back_to_its_own_source_delays_no_batch() {
         "and then it is closed"
     );
 }
+
+/// One connection carried 33 MB a second over 100 ms. So at 700,000 changes a second an auditor fell 16
+/// batches behind, caught up, and fell behind again.
+#[tokio::test(start_paused = true)]
+async fn an_auditor_keeps_several_streams_while_its_batches_are_too_large_for_one() {
+    let (mut cluster, mut chain) = (Cluster::new(1, 0), Chain::sized(BatchNumber(40), 5, 3));
+    chain.records_per_slice = 1;
+    let chain = chain.grown_to(BatchNumber(110));
+    cluster.settings.client.check_bytes = 300;
+    let source = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    // One stream then takes 700 ms over a batch.
+    source.conduct.lock().delay_per_chunk = Duration::from_millis(10);
+    let mut follower = follow(&cluster, &chain, BatchNumber(0));
+    let mut worst = async |batches: std::ops::RangeInclusive<u64>| {
+        let batches = BatchNumber(*batches.start())..=BatchNumber(*batches.end());
+        worst_delay([&source, &source], &mut follower, &chain, batches).await
+    };
+    assert!(worst(1..=10).await > Duration::from_millis(700));
+    let later = worst(11..=40).await;
+    assert!(later < Duration::from_millis(150), "{later:?}");
+    assert_eq!(source.calls_to("stream"), 1 + 8);
+
+    source.conduct.lock().delay_per_chunk = Duration::ZERO;
+    worst(41..=100).await;
+    assert_eq!(source.calls_to("slices=0-31"), 1);
+    worst(101..=110).await;
+    assert_eq!(source.calls_to("slices=0-31"), 2, "small batches have lasted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_several_streams_that_hangs_is_hedged_alone() {
+    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::sized(BatchNumber(30), 5, 3));
+    cluster.settings.client.check_bytes = 200;
+    let home = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let mut follower = follow(&cluster, &chain, BatchNumber(0));
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(1)..=BatchNumber(25)).await;
+    assert_eq!([home.calls_to("stream"), other.calls_to("stream")], [1 + 8, 0]);
+
+    home.conduct.lock().hang_at = Some(chain.batch(BatchNumber(26)).slices[13].clone());
+    let batches = BatchNumber(26)..=BatchNumber(26);
+    let worst = worst_delay([&home, &other], &mut follower, &chain, batches).await;
+    assert!(worst <= Duration::from_millis(110), "{worst:?}");
+    assert_eq!([other.calls_to("slices=12-15"), other.calls_to("stream")], [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_reads_ahead_by_bytes_and_blames_no_source_for_its_own_pause() {
+    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::sized(BatchNumber(60), 0, 1000));
+    cluster.settings.client.check_bytes = 5000;
+    let batches = BatchNumber(0)..=BatchNumber(60);
+    let home = cluster.feed_server("ledger-1", &chain, batches.clone()).await;
+    let other = cluster.feed_server("ledger-2", &chain, batches).await;
+    let client = cluster.client("auditor-2", Sources::FeedServers);
+    let mut follower = client.follow(chain.signed(BatchNumber(0)), Form::Blind, None);
+    // A server hangs up after half a minute.
+    pass_seconds(40).await;
+    // It has room for 192 groups, and the connection's buffers take some more.
+    let sent_kb = home.conduct.lock().sent_bytes / 1000;
+    assert!((800..2000).contains(&sent_kb), "{sent_kb}");
+    expect_batches(&mut follower, &chain, (1..=60).map(BatchNumber)).await;
+    assert_eq!([home.calls_to("stream"), other.calls_to("stream")], [2, 0]);
+}

@@ -16,7 +16,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::auditor::addressees::Failing;
+use crate::auditor::addressees::{Answers, include_if};
 use crate::auditor::backlog::Failure;
 use crate::auditor::outbox::Outbox;
 
@@ -29,7 +29,7 @@ impl Outbox {
     /// Runs an uploader for each feed server, as the roster changes.
     pub async fn serve_feed_servers(self) -> Infallible {
         let mut uploaders = BTreeMap::new();
-        let failing = Failing::default();
+        let answers = watch::Sender::<Answers>::default();
         loop {
             let roster = self.transport.roster();
             uploaders.retain(|name, _| {
@@ -42,7 +42,7 @@ impl Outbox {
                     let uploader = Uploader {
                         outbox: self.clone(),
                         feed_server,
-                        failing: failing.clone(),
+                        answers: answers.clone(),
                         is_back,
                         has_gap,
                     };
@@ -57,7 +57,7 @@ impl Outbox {
 struct Uploader {
     outbox: Outbox,
     feed_server: Peer,
-    failing: Failing,
+    answers: watch::Sender<Answers>,
     /// The feed server answers again after a failure, and may have lost what it was sent.
     is_back: watch::Sender<()>,
     /// The feed server may lack cosignatures that are no longer among the recent ones.
@@ -76,7 +76,7 @@ impl Uploader {
     }
 
     fn is_addressee(&self) -> bool {
-        self.outbox.is_addressee(self.feed_server.name(), &self.failing)
+        self.outbox.is_addressee(self.feed_server.name(), &self.answers.borrow())
     }
 
     /// Says whether they must be posted again.
@@ -85,10 +85,7 @@ impl Uploader {
             return false;
         }
         let has_failed = is_worth_repeating(post_cosignatures(way, cosignatures).await);
-        self.failing.send_if_modified(|failing| match has_failed {
-            true => failing.insert(way.name().into()),
-            false => failing.remove(way.name()),
-        });
+        self.answers.send_if_modified(|it| include_if(&mut it.failing, way.name(), has_failed));
         has_failed
     }
 
@@ -96,7 +93,7 @@ impl Uploader {
         let mut recent = self.outbox.recent.clone();
         // A shared pool may have no connection idle, and a new one costs two round trips.
         let feed_server = self.feed_server.dedicated();
-        let mut failing = self.failing.subscribe();
+        let mut answers = self.answers.subscribe();
         let mut delivered = None;
         loop {
             if !self.is_addressee() {
@@ -104,7 +101,7 @@ impl Uploader {
                 tokio::select! {
                     biased;
                     Ok(()) = recent.changed() => {}
-                    _ = failing.changed() => {}
+                    _ = answers.changed() => {}
                 }
                 continue;
             }
@@ -177,11 +174,15 @@ impl Uploader {
             let reported = position(&progress.borrow());
             let sent_at = Instant::now();
             let posted = post_report(&self.feed_server, &self.traced_report(&mut untold)).await;
+            let is_asking = matches!(posted, Ok(true));
+            self.answers.send_if_modified(|answers| {
+                include_if(&mut answers.asking, self.feed_server.name(), is_asking)
+            });
             match (&posted, was_failing) {
                 (Err(error), false) => {
                     tracing::info!(feed_server = self.feed_server.name(), %error, "lost a feed server")
                 }
-                (Ok(()), true) => self.is_back.send_replace(()),
+                (Ok(_), true) => self.is_back.send_replace(()),
                 _ => {}
             }
             was_failing = posted.is_err();

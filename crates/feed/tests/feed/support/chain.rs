@@ -18,7 +18,7 @@ pub fn key(number: u8) -> SigningKey {
 pub struct Chain {
     pub batches: Vec<Batch>,
     slicing: Slicing,
-    records_per_slice: u64,
+    pub records_per_slice: u64,
     /// How many assets genesis lists besides its own.
     more_assets: u64,
     /// The number of the key that signs the next batch.
