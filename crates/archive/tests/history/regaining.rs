@@ -8,7 +8,7 @@ use rootbook_archive::{
     BackupEditions, Command, Copier, Cosigner, Coverage, HistoryError, Name, Run,
 };
 use rootbook_objects::{Faults, MemoryStore};
-use rootbook_protocol::{BatchNumber, Form, PublicKey, SignedHeader};
+use rootbook_protocol::{BatchNumber, Cosignature, Form, PublicKey, SignedHeader, SigningKey};
 use tokio::time::timeout;
 
 use crate::holdings::{BASE, LONG_MS, REQUEST, SHORT_MS, Site, history, pins, snapshot_part};
@@ -340,4 +340,14 @@ async fn batches_that_come_back_are_not_taken_for_cosigned() {
     assert_eq!(store.cosignatures(BASE + 1).await.doubt, None, "the retention took them");
     let kept = site.stored() - 1;
     assert_eq!(store.cosignatures(kept).await.doubt, Some(HistoryError::LostCosignatures(kept)));
+
+    // The excuse lasts, but covers only what went before it.
+    let header = site.tended.ledger.header(BASE + 1);
+    let again =
+        Cosignature::new(header, Form::Blind, slices, BASE, &SigningKey::from_seed([1; 32]));
+    store.put_cosignatures(&[again]).await.unwrap();
+    assert_eq!(store.cosignatures(BASE + 1).await.found, [again]);
+    lose_all(&site.store, "kept/cosignatures/");
+    let doubt = store.cosignatures(BASE + 1).await.doubt;
+    assert_eq!(doubt, Some(HistoryError::LostCosignatures(BASE + 1)));
 }

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use rootbook_feed::calls::post_cosignatures;
+use rootbook_feed::calls::{post_cosignatures, post_report};
 use rootbook_feed::*;
 use rootbook_io::{Aftermath, DiskFault, MemoryDisk};
 use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Form, Header};
@@ -122,4 +122,28 @@ async fn a_proof_server_gathers_from_every_feed_server_and_waits_for_enough() {
         tokio::join!(soon(cosignature_store.wait_for(&new, |all| all.len() >= 3)), post);
     assert_eq!((enough.len(), cosignature_store.cosignatures(&old).len()), (3, 0));
     assert_eq!(first.calls_to("prover-1"), 1, "heartbeats keep an idle stream open");
+}
+
+/// An auditor posts to three relays. A proof server that reached only a fourth gave no receipts.
+#[tokio::test(start_paused = true)]
+async fn a_proof_server_that_has_lost_three_relays_has_the_rest_ask_for_every_cosignature() {
+    let (cluster, chain) = (Cluster::new(1, 4), Chain::new(BatchNumber(0)));
+    let start =
+        async |name| cluster.feed_server(name, &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let relays = [start("relay-3").await, start("relay-4").await];
+    let following = cluster.cosignature_store(&MemoryDisk::new()).await;
+    let transport = cluster.transport("prover-1");
+    tokio::spawn(async move {
+        following.follow_feed_servers(&transport, Default::default(), || BatchNumber(0)).await
+    });
+    let is_asking = async || {
+        pass_seconds(10).await;
+        let report = serde_json::json!({ "state": "ready" });
+        post_report(&cluster.peer("auditor-1", "relay-4"), &report).await.unwrap()
+    };
+    assert!(!is_asking().await);
+    relays[0].stop.cancel();
+    assert!(is_asking().await);
+    let _first = start("relay-1").await;
+    assert!(!is_asking().await);
 }

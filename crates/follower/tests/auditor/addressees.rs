@@ -46,3 +46,18 @@ async fn the_relay_that_feeds_it_is_one_of_them() {
     rig.start();
     assert_eq!(addressees(&rig).await, [1, 2, 8]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_asks_gets_them_too_and_those_that_it_missed() {
+    let mut rig = Rig::new(Form::Blind, 8).await;
+    rig.start();
+    assert_eq!(addressees(&rig).await, [1, 2, 3]);
+    let relay = &rig.world.feed_servers[5];
+    relay.lock().wants_cosignatures = true;
+    settle().await;
+    assert_eq!(relay.lock().cosignatures, rig.world.feed_server().cosignatures);
+    assert_eq!(addressees(&rig).await, [1, 2, 3, 6]);
+    relay.lock().wants_cosignatures = false;
+    settle().await;
+    assert_eq!(addressees(&rig).await, [1, 2, 3]);
+}

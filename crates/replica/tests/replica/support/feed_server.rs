@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::{Mutex, MutexGuard};
-use rootbook_feed::calls::{CACHED_ONLY, Report};
+use rootbook_feed::calls::{CACHED_ONLY, Report, WANTS_COSIGNATURES};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Form, FrameKind, SliceRange};
 use rootbook_rpc::{Refusal, Request, Response, StatusCode, Transport};
 use rootbook_rpc::{parse, query, read_body, read_json, reply, segments};
@@ -47,6 +47,8 @@ pub struct FeedServerState {
     pub posting_time: Duration,
     pub cosignatures: BTreeMap<BatchNumber, Cosignature>,
     pub reports: Vec<Report>,
+    /// Whether it says so in its answer to a report.
+    pub wants_cosignatures: bool,
     pub evidence: Option<Evidence>,
     /// What it says that it has halted on.
     pub contradiction: Option<Evidence>,
@@ -70,6 +72,7 @@ impl TestServer {
             posting_time: Duration::ZERO,
             cosignatures: BTreeMap::new(),
             reports: Vec::new(),
+            wants_cosignatures: false,
             evidence: None,
             contradiction: None,
         })));
@@ -132,6 +135,11 @@ impl TestServer {
             ["reports"] => {
                 let report = read_json(request, 1 << 20).await?;
                 self.lock().reports.push(report);
+                if self.lock().wants_cosignatures {
+                    let mut answer = reply::empty();
+                    answer.headers_mut().insert(WANTS_COSIGNATURES, 1.into());
+                    return Ok(answer);
+                }
             }
             ["evidence"] => {
                 let evidence = Evidence::decode(&read_body(request, 1 << 24).await?);
