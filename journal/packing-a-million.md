@@ -59,8 +59,6 @@ On a paused clock, 32 parts of 42 MB at 20 MB/s a connection take 14.7 s, up to 
 
 ## Keeper nodes
 
-**Unfinished.** The crate `archive` can deal work out, but the node, its role and its commands are in [a patch](../experiments/keeper-nodes.patch). So ledger nodes do everything for now.
-
 The link is one machine's limit, so the work must be able to leave the ledger nodes. The ledger node whose turn it is still decides what is due, writes the manifest and proposes the edition.
 It deals the heavy part out in *shares*, each some whole slices and parts, to be made and read back. Each node takes one at a time, and there are about two for each, so a quick node takes more.
 
@@ -72,13 +70,18 @@ It deals the heavy part out in *shares*, each some whole slices and parts, to be
 | It has another store, or an old copy | It finds that the newest stored batch is missing, and refuses. |
 
 The first ledger node's scrub is dealt out too, and each keeper node scrubs at its own rate. The other ledger nodes go on scrubbing slowly by themselves, which checks on the keeper nodes.
-A keeper node's word that it has read a share back is believed, as a ledger node's is. It could as well delete the store.
+A keeper node's word that it has read a share back is believed, as a ledger node's is. It could as well delete the store. Of the members' routes it may call only those for status and the control record.
 
 ## Shorter spans
 
 `ROOTBOOK_SPANS` gives a whole process other spans. A store that was made so says it in each edition, under a version that earlier releases refuse, and a process with other spans refuses it too. A usual store's bytes are as they were.
-The simulator's `--spans` has spans of 8, 16, 32 and 64 batches, and parts of 16 versions. Twelve seeds ran, with the patch's keeper nodes. Three passed, and nine failed only two checks that do not allow for these runs:
-that a keeper node is at the newest batch, and that a harmed small block is mended, which by reading had been merged and swept. The patch changes both checks, and the seeds were not run again.
+The simulator's `--spans` has spans of 8, 16, 32 and 64 batches, and parts of 16 versions. Twelve seeds ran, with keeper nodes. Three passed, and nine failed only two checks that do not allow for these runs:
+that a keeper node is at the newest batch, and that a harmed small block is mended, which by reading had been merged and swept. A keeper node must now name no batch, and such a block must be wholly gone.
+
+## How far behind
+
+`keeper_behind_seconds` counted how long a chore had had work without a break. At a million changes a second it so rose for ever, while packing kept the pace.
+For blocks it now counts from when the oldest missing one's last batch was stored, by the node's own clock. Headers' times would outlast a restart, but a backfill's are years old.
 
 ## Uploads
 
@@ -103,8 +106,7 @@ A batch of 25 MB took 0.7 to 2.2 s to upload, and `stored` trailed by up to 10 s
 
 ## Next steps
 
-1. Apply the patch. Its tests passed on real processes and in `archive`. Its last changes to the simulator and the checker were never compiled.
-2. Run `search 100 --spans`, and add a few such seeds to `scripts/test`.
-3. Run `pack_rate` on the slow stores again. The figures above had memory for two parts and no window for large writes, and are under a million a second.
-4. Run a cluster at a million changes a second for 40 minutes, with and without keeper nodes. Nothing has shown yet that packing stays level there, or that `stored` trails by under 2 s. Large blocks and snapshots were not timed either.
-5. Count a snapshot's reads under way, which can add 256 MiB to a job's memory. Give a keeper node only the routes that it needs.
+1. Run a cluster at a million changes a second for 40 minutes with keeper nodes. [Without them](where-the-time-goes-57a9a0c1.md#c-a-million-changes-a-second) packing ran 100 s behind. Large blocks and snapshots were not timed.
+2. Run `pack_rate` on the slow stores again. The figures above had memory for two parts and no window for large writes, and are under a million a second.
+3. Count a snapshot's reads under way, which can add 256 MiB to a job's memory.
+4. Have the simulator add and remove keeper nodes.

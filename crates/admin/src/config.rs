@@ -84,7 +84,7 @@ impl Config {
         );
         ensure!(
             self.store.is_none() || uses_store(*role),
-            "`store`: only ledger nodes, relays and proof servers have this section"
+            "`store`: only ledger nodes, keepers, relays and proof servers have this section"
         );
         let network_threads = machine.network_threads.map(NonZero::get);
         for (kind, threads) in [("compute", machine.compute_threads), ("network", network_threads)]
@@ -149,7 +149,9 @@ impl Machine {
     pub fn network_threads(&self, role: Role) -> usize {
         self.network_threads.map(NonZero::get).unwrap_or_else(|| match role {
             Role::Prover => cores(2.0 * self.share),
-            Role::Ledger | Role::Worker | Role::Relay => cores(self.share).clamp(2, 8),
+            Role::Ledger | Role::Worker | Role::Keeper | Role::Relay => {
+                cores(self.share).clamp(2, 8)
+            }
             _ => cores(self.share).min(2),
         })
     }

@@ -20,7 +20,7 @@ impl Service {
     /// What stops for want of that role.
     pub fn of(role: Role) -> Self {
         match role {
-            Role::Ledger | Role::Worker | Role::Exchange => Self::Roots,
+            Role::Ledger | Role::Worker | Role::Keeper | Role::Exchange => Self::Roots,
             Role::Prover => Self::Proofs,
             Role::Relay | Role::OpenAuditor | Role::BlindAuditor => Self::Cosignatures,
         }
@@ -63,6 +63,8 @@ impl Demands {
             Role::Ledger => {
                 ensure!(others.len() >= majority, "roots need {majority} other ledger nodes");
             }
+            // The ledger nodes do its work.
+            Role::Keeper => {}
             Role::Relay => ensure!(!others.is_empty(), "auditors need another relay"),
             Role::Prover => {
                 if let Some(gap) = slicing.gap(others.iter().map(|member| member.slices())) {

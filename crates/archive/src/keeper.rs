@@ -4,6 +4,7 @@
 //! may be killed anywhere, and any number may run. Ranks only save them from doing the same work.
 
 mod bookmark;
+mod delays;
 mod helping;
 mod jobs;
 mod remaking;
@@ -21,11 +22,12 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use parking_lot::Mutex;
-use rootbook_io::{Counter, Gauge, Host, Labelled, Metrics};
+use rootbook_io::{Counter, Gauge, Host, Metrics};
 use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use self::delays::Delays;
 pub use self::helping::Helper;
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
@@ -78,10 +80,8 @@ pub struct Keeper {
     settings: KeeperSettings,
     /// For small blocks, medium ones and snapshots: in that store, none up to this batch is missing.
     done: Mutex<[Option<(Kept, BatchNumber)>; Chore::LABELS.len()]>,
-    /// Since when each chore has had work without a break.
-    behind_since: Mutex<[Option<Instant>; Chore::LABELS.len()]>,
+    delays: Delays,
     dealt: Arc<AtomicUsize>,
-    behind_seconds: Labelled<Gauge>,
     held_bytes: Gauge,
     faults: Gauge,
     mended: Counter,
@@ -147,13 +147,8 @@ impl Keeper {
             owner,
             settings,
             done: Mutex::default(),
-            behind_since: Mutex::default(),
+            delays: Delays::new(metrics),
             dealt: Arc::default(),
-            behind_seconds: metrics.gauges(
-                "keeper_behind_seconds",
-                "How long a chore in the store has had work outstanding",
-                ["chore"],
-            ),
             held_bytes: held_bytes(metrics),
             faults: metrics.gauge("store_faults", "Lost or damaged objects that cannot be mended"),
             mended: metrics.counter("store_mended", "Lost or damaged objects written again"),
@@ -228,10 +223,10 @@ impl Keeper {
         };
         let Some(job) = self.next_job(&kept, stored, queue.chore).await? else {
             queue.watched = None;
-            self.caught_up(queue.chore);
+            self.delays.clear(queue.chore);
             return Ok(false);
         };
-        self.behind(queue.chore);
+        self.delays.note_job(queue.chore, job.last_batch());
         let now = Instant::now();
         let rank = self.owner.rank();
         if rank > 0 {
@@ -246,6 +241,7 @@ impl Keeper {
             }
         }
         self.carry_out(&kept, job).await?;
+        self.delays.clear(queue.chore);
         if queue.chore == Chore::Floor {
             // However short the keep, a large ledger's snapshots take a third of the time at most.
             queue.next_look = Instant::now() + 2 * now.elapsed();
@@ -258,24 +254,9 @@ impl Keeper {
         Arc::new(Dealer { way, dealt: self.dealt.clone() })
     }
 
-    fn behind(&self, chore: Chore) -> Duration {
-        self.behind_since.lock()[chore as usize].get_or_insert_with(Instant::now).elapsed()
-    }
-
-    fn caught_up(&self, chore: Chore) {
-        self.behind_since.lock()[chore as usize] = None;
-    }
-
     fn pause_after(&self, chore: Chore, failure: &HistoryError) -> Duration {
         let label = Chore::LABELS[chore as usize];
         tracing::warn!(chore = label, "tending the store failed, and is tried again: {failure}");
-        (self.behind(chore) / 4).clamp(SECOND, MINUTE)
-    }
-
-    fn show_delays(&self) {
-        for (label, since) in Chore::LABELS.into_iter().zip(*self.behind_since.lock()) {
-            let seconds = since.map_or(0.0, |since| since.elapsed().as_secs_f64());
-            self.behind_seconds.of([label]).set(seconds);
-        }
+        (self.delays.note_failure(chore) / 4).clamp(SECOND, MINUTE)
     }
 }

@@ -101,7 +101,9 @@ impl Control {
     fn size_nodes(&self, rows: u32) -> Result<Vec<PathBuf>> {
         let _alone = self.lock()?;
         let roster = self.roster()?;
-        let has_tree = |name: &String| roster.named(name).is_some_and(|it| it.role != Role::Relay);
+        let has_tree = |name: &String| {
+            roster.named(name).is_some_and(|it| !matches!(it.role, Role::Keeper | Role::Relay))
+        };
         let mut edited = Vec::new();
         for name in self.nodes()?.into_iter().filter(has_tree) {
             let path = self.folder(&name).file(folder::CONFIG);

@@ -7,7 +7,7 @@ use rootbook_admin::config::Config;
 use rootbook_admin::genesis;
 use rootbook_admin::identity::form_of;
 use rootbook_admin::segments::fetch_owed_segments;
-use rootbook_admin::store::{Store, StoreSection, holder_of};
+use rootbook_admin::store::{Store, StoreSection, UntilLeft, holder_of};
 use rootbook_archive::History;
 use rootbook_client::folder::Platform;
 use rootbook_feed::{LiveTrust, relay};
@@ -42,6 +42,7 @@ const NO_STORE: &str = "this node needs a [store] section. `rootbook upgrade -c 
 pub enum Prepared {
     Ledger(rootbook_ledger::Keys, StoreSection, rootbook_ledger::Settings),
     Worker(rootbook_ledger::Settings),
+    Keeper(StoreSection, rootbook_ledger::KeeperNodeSettings),
     Prover(Exposure, StoreSection, rootbook_follower::prover::Settings),
     Relay(StoreSection, relay::Settings),
     Auditor(Identity, rootbook_follower::auditor::Settings),
@@ -67,7 +68,7 @@ impl Prepared {
             Self::Worker(it) => (Some(&it.replica), None),
             Self::Prover(.., it) => (Some(&it.replica), Some(("board", it.cosignature_store))),
             Self::Relay(_, it) => (None, Some(("board", it.cosignature_store))),
-            Self::Auditor(..) => (None, None),
+            Self::Keeper(..) | Self::Auditor(..) => (None, None),
         };
         let least = rootbook_replica::Settings::default().retained_versions();
         ensure!(
@@ -123,6 +124,13 @@ impl Prepared {
                 let exposure = public.exposure(folder).with_context(|| in_config(folder))?;
                 Self::Prover(exposure, store()?, settings)
             }
+            (Role::Keeper, ..) => {
+                let mut settings: rootbook_ledger::KeeperNodeSettings = settings(folder, config)?;
+                if settings.memory_mib == 0 {
+                    settings.memory_mib = config.machine.memory_mib() / 2;
+                }
+                Self::Keeper(store()?, settings)
+            }
             (Role::Relay, ..) => {
                 let mut settings: relay::Settings = settings(folder, config)?;
                 if settings.archive.unpack_bytes == 0 {
@@ -154,7 +162,7 @@ impl Prepared {
             Self::Ledger(.., settings) | Self::Worker(settings) => Some(&mut settings.replica),
             Self::Prover(.., settings) => Some(&mut settings.replica),
             Self::Auditor(_, settings) => Some(&mut settings.replica),
-            Self::Relay(..) => None,
+            Self::Keeper(..) | Self::Relay(..) => None,
         }
     }
 
@@ -163,6 +171,7 @@ impl Prepared {
         let settings = match self {
             Self::Ledger(.., settings) | Self::Worker(settings) => Value::try_from(settings),
             Self::Prover(.., settings) => Value::try_from(settings),
+            Self::Keeper(_, settings) => Value::try_from(settings),
             Self::Relay(_, settings) => Value::try_from(settings),
             Self::Auditor(_, settings) => Value::try_from(settings),
         };
@@ -187,6 +196,11 @@ impl Prepared {
         let history = |section: &StoreSection| {
             open(section, platform.workers(1)?)?.history_until_left(section.anchor_id().generation)
         };
+        let to_fill = |section: &StoreSection| {
+            let base = section.base(&holder_of(&folder.path)?);
+            let access = Access::from_environment(base, platform.workers(1)?).confirming();
+            anyhow::Ok(platform.objects(&section.places().store, &access)?)
+        };
         let fetch = |history, settings: &rootbook_ledger::Settings| {
             let memory_mib = settings.replica.store.memory_mib;
             let fetching = fetch_owed_segments(platform, (&host, &transport), history, memory_mib);
@@ -204,9 +218,7 @@ impl Prepared {
         match self {
             Self::Ledger(keys, section, settings) => {
                 let anchor = open(&section, host.workers.clone())?.anchor(section.anchor_id())?;
-                let base = section.base(&holder_of(&folder.path)?);
-                let access = Access::from_environment(base, platform.workers(1)?).confirming();
-                let mut objects = platform.objects(&section.places().store, &access)?;
+                let mut objects = to_fill(&section)?;
                 if let Some(sync) = store_sync {
                     objects = Arc::new(AfterSync(objects, sync));
                 }
@@ -244,6 +256,11 @@ impl Prepared {
             Self::Worker(settings) => {
                 let Some(()) = fetch(None, &settings).await.transpose()? else { return Ok(()) };
                 rootbook_ledger::run_worker(host, transport, trust, settings, shutdown).await?
+            }
+            Self::Keeper(section, settings) => {
+                let objects = UntilLeft::new(to_fill(&section)?, section.anchor_id().generation);
+                let history = History::new(Arc::new(objects), ledger);
+                rootbook_ledger::run_keeper(host, transport, history, settings, shutdown).await?
             }
             Self::Prover(exposure, section, settings) => {
                 let history = history(&section)?;

@@ -202,13 +202,13 @@ fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook
             rootbook_raft::check(&disk)?
         });
     }
-    if !matches!(role, Role::BlindAuditor | Role::Worker) {
+    if !matches!(role, Role::BlindAuditor | Role::Worker | Role::Keeper) {
         spots.extend(rootbook_feed::check(&*disk)?);
     }
     if matches!(role, Role::Ledger | Role::Relay) {
         spots.extend(rootbook_feed::check_evidence(&*disk)?);
     }
-    if role != Role::Relay {
+    if !matches!(role, Role::Keeper | Role::Relay) {
         spots.extend(rootbook_replica::check(&*disk)?);
     }
     if role.is_auditor() {
@@ -254,7 +254,7 @@ fn holder(folder: &Folder, name: &str, role: Role) -> Result<Option<Holder>> {
         }
         Role::Worker => folder.roster()?.named(name).and_then(|it| it.slices()).map(Holder::Worker),
         Role::Prover | Role::OpenAuditor | Role::BlindAuditor => Some(Holder::Follower),
-        Role::Relay | Role::Exchange => None,
+        Role::Keeper | Role::Relay | Role::Exchange => None,
     })
 }
 

@@ -20,6 +20,8 @@ pub enum Role {
     Ledger,
     /// Holds a key range of one ledger node's tree. It has neither the secret nor a signing key.
     Worker,
+    /// Packs, snapshots and scrubs the store for the ledger nodes. It has no data.
+    Keeper,
     Relay,
     Prover,
     OpenAuditor,
@@ -40,6 +42,7 @@ impl Role {
         match self {
             Self::Ledger => "ledger",
             Self::Worker => "worker",
+            Self::Keeper => "keeper",
             Self::Relay => "relay",
             Self::Prover => "prover",
             Self::OpenAuditor | Self::BlindAuditor => "auditor",
@@ -147,10 +150,11 @@ struct Unchecked {
 }
 
 /// Followers of 0.3.0 refuse a role that they do not know, and never dial the exchange. So a worker
-/// is listed with the role `exchange`, and its `part` tells it apart. It has none of those rights.
+/// or a keeper is listed with the role `exchange`, and its `part` or its address tells it apart. It has
+/// none of those rights.
 fn list_members<S: serde::Serializer>(members: &[Member], out: S) -> Result<S::Ok, S::Error> {
     out.collect_seq(members.iter().map(|member| match member.role {
-        Role::Worker => Member { role: Role::Exchange, ..member.clone() },
+        Role::Worker | Role::Keeper => Member { role: Role::Exchange, ..member.clone() },
         _ => member.clone(),
     }))
 }
@@ -310,6 +314,11 @@ impl TryFrom<Unchecked> for Roster {
         for member in &mut unchecked.members {
             if member.role == Role::Exchange && member.part.is_some() {
                 member.role = Role::Worker;
+            } else if member.role == Role::Exchange
+                && member.address.is_some()
+                && member.name.starts_with("keeper-")
+            {
+                member.role = Role::Keeper;
             }
         }
         let mut roster = Self::new(unchecked.members)?;

@@ -14,7 +14,7 @@ use crate::roster::{ADMIN, APPROVER, BACKUP, DESK, MONITOR, Member, Role, Roster
 /// A set of the kinds of caller in [`CALLER_NAMES`], one bit each.
 type Callers = u16;
 
-const CALLER_NAMES: [&str; 12] = [
+const CALLER_NAMES: [&str; 13] = [
     "ledger",
     "worker",
     "relay",
@@ -27,6 +27,7 @@ const CALLER_NAMES: [&str; 12] = [
     DESK,
     ADMIN,
     APPROVER,
+    "keeper",
 ];
 const LEDGER: Callers = 1;
 const WORKER: Callers = 1 << 1;
@@ -40,9 +41,11 @@ const BACKUP_KEY: Callers = 1 << 8;
 const DESK_KEY: Callers = 1 << 9;
 const ADMIN_KEY: Callers = 1 << 10;
 const APPROVER_KEY: Callers = 1 << 11;
+const KEEPER: Callers = 1 << 12;
 
 const AUDITORS: Callers = OPEN_AUDITOR | BLIND_AUDITOR;
 const FEED_SERVERS: Callers = LEDGER | RELAY;
+/// All but the keeper, which reads only the store and who the members are.
 const ROLES: Callers = FEED_SERVERS | WORKER | PROVER | AUDITORS | EXCHANGE;
 const FEED_READERS: Callers = ROLES | BACKUP_KEY;
 /// Who may learn tags, assets and amounts.
@@ -133,21 +136,21 @@ routes! {
     BackedUp: POST "/v1/backed-up" => EXCHANGE | BACKUP_KEY;
 
     /// The process is alive
-    Health: GET "/healthz" => ROLES | MONITOR_KEY | ADMIN_KEY;
+    Health: GET "/healthz" => ROLES | KEEPER | MONITOR_KEY | ADMIN_KEY;
     /// The node is ready for work
-    Readiness: GET "/readyz" => ROLES | MONITOR_KEY;
+    Readiness: GET "/readyz" => ROLES | KEEPER | MONITOR_KEY;
     /// Prometheus metrics
     Metrics: GET "/metrics" => EXCHANGE | MONITOR_KEY;
     /// When recent batches reached each stage on the node
     Trace: GET "/v1/trace" => EXCHANGE | MONITOR_KEY;
     /// The node's state and newest batch
-    Status: GET "/v1/status" => ROLES | MONITOR_KEY | BACKUP_KEY | DESK_KEY | ADMIN_KEY | APPROVER_KEY;
+    Status: GET "/v1/status" => ROLES | KEEPER | MONITOR_KEY | BACKUP_KEY | DESK_KEY | ADMIN_KEY | APPROVER_KEY;
     /// The signed roster, if it is later than the caller's
-    Roster: GET "/v1/roster" => ROLES | MONITOR_KEY | BACKUP_KEY;
+    Roster: GET "/v1/roster" => ROLES | KEEPER | MONITOR_KEY | BACKUP_KEY;
     /// Offers a signed roster
-    OfferRoster: POST "/v1/roster" => ROLES;
+    OfferRoster: POST "/v1/roster" => ROLES | KEEPER;
     /// Control records, from a number on. Auditors get them without the limits
-    Records: GET "/v1/control" => ROLES | MONITOR_KEY | BACKUP_KEY;
+    Records: GET "/v1/control" => ROLES | KEEPER | MONITOR_KEY | BACKUP_KEY;
     /// Offers signed control records
     OfferRecords: POST "/v1/control" => EXCHANGE;
     /// Has a ledger node claim a signed control record's number in the anchor
@@ -252,6 +255,8 @@ routes! {
     FenceAge: POST "/v1/fence-age" => LEDGER;
     /// Has a ledger node hold its copy of the pins and the retention against the store's
     Promises: POST "/v1/promises" => LEDGER;
+    /// Has a keeper make or check some paths of a block or snapshot
+    KeeperShare: POST "/v1/keeper/share" => LEDGER;
     /// A connection to a worker, which takes it from its own head alone
     Work: GET "/v1/work" => LEDGER;
     /// A worker's cell hashes at a recent batch
@@ -369,6 +374,7 @@ fn kind_of(caller: &Member) -> Callers {
     match (caller.role, caller.name.as_str()) {
         (Role::Ledger, _) => LEDGER,
         (Role::Worker, _) => WORKER,
+        (Role::Keeper, _) => KEEPER,
         (Role::Relay, _) => RELAY,
         (Role::Prover, _) => PROVER,
         (Role::OpenAuditor, _) => OPEN_AUDITOR,

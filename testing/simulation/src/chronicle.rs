@@ -51,6 +51,8 @@ struct Edition {
 #[derive(Clone, Default, Deserialize)]
 pub struct Policy {
     runs: Vec<Run>,
+    /// Large blocks have every kept batch up to this one.
+    pub merged: u64,
     pub holds: BTreeMap<u64, IgnoredAny>,
 }
 

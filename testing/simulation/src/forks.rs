@@ -59,7 +59,7 @@ impl Fork<'_> {
                 stores(&|path| could_warn || !path.starts_with("contradiction"))
             }
             // It keeps no headers, and nobody asks it.
-            Role::Worker => false,
+            Role::Worker | Role::Keeper => false,
             Role::Relay => stores(&|_| true),
             Role::Prover => shown && (was_in_reach || stores(&|_| true)),
             _ => was_in_reach && shown && self.was_followed(),

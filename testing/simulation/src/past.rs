@@ -17,7 +17,7 @@ use rootbook_protocol::{
 use crate::books::SLOTS;
 use crate::chronicle::may_have_lost;
 use crate::clock::now;
-use crate::object_names::{BATCHES, COSIGNATURES, block_of, number_of};
+use crate::object_names::{BATCHES, BLOCKS, COSIGNATURES, block_of, number_of};
 use crate::observer::{find, since};
 use crate::process::Process;
 use crate::proofs::{prove, require_let_go, tags_of};
@@ -97,12 +97,21 @@ pub async fn rebuild(world: &World, past: &Past, batch: u64) -> Result<()> {
 
 /// A block that the floor has cut has lost some of what it was made from. A restore that brings
 /// older batches back lowers the floor, and those that it does not bring back stay expired.
+/// A small block needs no mending once its large one is made, but then none of it may be left.
 fn require_mended(world: &World, floor: u64, stays_expired: impl Fn(u64) -> bool) -> Result<()> {
+    let merged = world.chronicle().policy.merged;
+    let objects = world.store.sound_history();
+    let is_swept =
+        |first| objects.keys().all(|it| !it.starts_with(BLOCKS) || block_of(it) != Some(first));
     for name in world.store.with_wounds(|wounds, place| wounds.unmended(place)) {
         let first = if name.starts_with(BATCHES) { number_of(&name) } else { block_of(&name) };
         let has_expired =
             |first| first <= floor || (name.starts_with(BATCHES) && stays_expired(first));
-        ensure!(first.is_some_and(has_expired), "{name} is not mended");
+        let is_merged = |first| name.starts_with(BLOCKS) && first <= merged && is_swept(first);
+        ensure!(
+            first.is_some_and(|first| has_expired(first) || is_merged(first)),
+            "{name} is not mended"
+        );
     }
     Ok(())
 }

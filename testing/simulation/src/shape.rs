@@ -66,6 +66,7 @@ pub struct Shape {
     /// For each ledger node at the start. 1 is unsplit.
     pub ledger_ranges: usize,
     pub relays: usize,
+    pub keepers: usize,
     pub provers: usize,
     pub auditors: usize,
     /// How many key ranges the proof servers are dealt to, and each auditor is split into.
@@ -112,6 +113,7 @@ impl Shape {
             relays: pick(if is_operated { &[1, 2, 2] } else { &[0, 1, 2] }) as usize,
             provers: pick(&[1, 1, 2]) as usize,
             auditors: pick(&[2, 2, 3]) as usize,
+            keepers: 0,
             changes_members: false,
             has_workers: false,
             ledger_ranges: 1,
@@ -140,6 +142,8 @@ impl Shape {
         let shape = if mode.ranges { self.split_by_range(random) } else { self };
         let shape = if mode.workers { shape.split_ledger(random) } else { shape };
         let shape = if mode.members { shape.with_changing_members() } else { shape };
+        let shape =
+            if mode.spans { Self { keepers: random.random_range(0..=3), ..shape } } else { shape };
         if mode.history || mode.spans { shape.with_long_history(random) } else { shape }
     }
 
@@ -211,6 +215,7 @@ impl Shape {
         for (kind, count, parts) in [
             ("ledger", self.ledgers, 1),
             ("relay", self.relays, 1),
+            ("keeper", self.keepers, 1),
             ("prover", self.provers, 1),
             ("auditor", self.auditors, self.auditor_ranges),
         ] {
@@ -229,6 +234,7 @@ impl Shape {
             ledgers: self.ledgers as u16,
             provers: self.provers as u16,
             relays: self.relays as u16,
+            keepers: self.keepers as u16,
             auditors: self.auditors as u16,
             prover_ranges: self.prover_ranges as u16,
             auditor_ranges: self.auditor_ranges as u16,
@@ -251,6 +257,10 @@ impl Shape {
         let (replica, feed) = (self.replica(), self.feed());
         Ok(match role {
             Role::Ledger | Role::Worker => Value::try_from(self.ledger())?,
+            Role::Keeper => Value::try_from(rootbook_ledger::KeeperNodeSettings {
+                memory_mib: 1024,
+                keeper: self.ledger().keeper,
+            })?,
             Role::Relay => Value::try_from(feed)?,
             Role::Prover => {
                 let feed = feed.client;
@@ -336,7 +346,7 @@ pub struct Mode {
     /// Run for long enough that history is packed, pinned, mended and let go
     #[arg(long)]
     pub history: bool,
-    /// The same with short spans and tiny parts, so that every size of block is made
+    /// The same with short spans and tiny parts, so that every size of block is made, and with up to three keepers
     #[arg(long)]
     pub spans: bool,
 }

@@ -348,10 +348,8 @@ impl Users {
             ..Members::default()
         }));
         for node in self.status().await? {
-            ensure!(
-                (node.state, node.batch) == (State::Ready, Some(BatchNumber(head))),
-                "at {head}: {node:?}"
-            );
+            let batch = (node.role != Role::Keeper).then_some(BatchNumber(head));
+            ensure!((node.state, node.batch) == (State::Ready, batch), "at {head}: {node:?}");
         }
         for ledger in ledgers {
             let joined = ledger.get("/v1/headers?from=0&count=4096").bytes(2 << 20).await?;

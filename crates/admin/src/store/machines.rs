@@ -16,9 +16,9 @@ use crate::{Cluster, Platform};
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 pub const BUCKET_ADVICE: &str = "Name a bucket, with --store s3://BUCKET/PREFIX";
 
-/// Ledger nodes write to it, and the others only read.
+/// Ledger nodes and keepers write to it, and the others only read.
 pub fn uses_store(role: Role) -> bool {
-    matches!(role, Role::Ledger | Role::Relay | Role::Prover)
+    matches!(role, Role::Ledger | Role::Keeper | Role::Relay | Role::Prover)
 }
 
 pub fn store_users(roster: &Roster) -> impl Iterator<Item = &Member> {

@@ -12,6 +12,7 @@ mod section;
 pub use flags::seen_from;
 pub use flags::{Discreet, StoreFlags};
 pub use founded::if_founded;
+pub use leaving::UntilLeft;
 pub use machines::{
     BUCKET_ADVICE, require_reach, require_stopped, store_hosts, store_users, uses_store,
 };

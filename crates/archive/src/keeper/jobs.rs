@@ -43,6 +43,16 @@ enum Work {
     RaiseFloor(BatchNumber),
 }
 
+impl Job {
+    /// For a block, the batch with which it fell due.
+    pub(super) fn last_batch(self) -> Option<BatchNumber> {
+        match self.work {
+            Work::Pack(_, span) | Work::Merge(Some((_, span))) => Some(span.last),
+            Work::Snapshot(..) | Work::Merge(None) | Work::RaiseFloor(_) => None,
+        }
+    }
+}
+
 /// The first span that has a kept delta after `batch`.
 fn span_after(policy: &Policy, level: Level, batch: BatchNumber) -> (Run, Span) {
     let span = |run: Run| Some((run, run.span_of(level, batch.max(run.base) + 1)?));

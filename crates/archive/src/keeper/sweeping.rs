@@ -57,7 +57,7 @@ impl Keeper {
                 }
             };
             self.removed.inc_by(swept.removed as u64);
-            self.caught_up(Chore::Sweep);
+            self.delays.clear(Chore::Sweep);
             again = Instant::now() + if sweeper.has_skipped() { MINUTE } else { AGAIN };
         }
     }

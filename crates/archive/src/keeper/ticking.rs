@@ -95,7 +95,10 @@ impl Keeper {
         let counting = async {
             loop {
                 stopwatch.now_ms();
-                self.show_delays();
+                if let Some((kept, stored)) = self.history.last_known().zip(self.owner.stored()) {
+                    self.delays.note_stored(stored, kept.policy.merged());
+                }
+                self.delays.show();
                 sleep(LOOK).await;
             }
         };
@@ -103,7 +106,7 @@ impl Keeper {
         let ticking = async {
             loop {
                 match ticker.look().await {
-                    Ok(()) => self.caught_up(Chore::Ticks),
+                    Ok(()) => self.delays.clear(Chore::Ticks),
                     Err(failure) => sleep(self.pause_after(Chore::Ticks, &failure)).await,
                 }
                 sleep(LOOK).await;

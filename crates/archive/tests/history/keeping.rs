@@ -167,6 +167,26 @@ async fn a_keeper_of_a_later_rank_waits_for_the_first_and_then_does_everything()
     assert_eq!((tended.kept().await.last_packed().await, behind()), (Ok(BatchNumber(128)), 0.0));
 }
 
+/// It once counted how long the keeper had been busy, which rose for ever while it kept the pace.
+#[tokio::test(start_paused = true)]
+async fn the_delay_counts_from_when_the_oldest_missing_block_fell_due() {
+    let memory = MemoryStore::new(0);
+    let tended = Tended::found(&short_ledger(), memory.objects(), LONG_MS).await;
+    let keeper = tended.start(memory.objects(), 100, NO_SCRUB);
+    let behind = || keeper.metric(r#"keeper_behind_seconds{chore="small_blocks"}"#);
+    for last in [64, 128] {
+        tended.store_through(BatchNumber(last)).await;
+        sleep(100 * SECOND).await;
+    }
+    assert!((199.0..=200.0).contains(&behind()), "{}", behind());
+    // Another keeper makes the first.
+    let mut other = tended.clone();
+    other.stored = Arc::new(BatchNumber(64).into());
+    other.catch_up().await;
+    sleep(100 * SECOND).await;
+    assert!((199.0..=200.0).contains(&behind()), "{}", behind());
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_run_is_packed_and_the_floor_crosses_the_gaps() {
     let ledger = Arc::new(Ledger::new(2, 2, 20, BOUND - 200, BOUND + 130));

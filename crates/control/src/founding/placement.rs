@@ -70,7 +70,7 @@ impl Placement {
         (config.machine.share, config.machine.memory_share) = (self.share, self.memory_share);
         config.machine.compute_threads = compute_threads;
         let usual = rootbook_replica::Settings::default().store.largest_batch;
-        if self.role != Role::Relay && u64::from(max_rows) != usual {
+        if !matches!(self.role, Role::Keeper | Role::Relay) && u64::from(max_rows) != usual {
             config.settings = toml::toml! { replica.store.largest_batch = max_rows };
         }
         config.listen = self.port.map(|port| listen_address(&self.host, port));

@@ -19,7 +19,9 @@ use crate::founding::placement::Placement;
 const DEFAULT_PORTS: std::ops::Range<u16> = 10_000..20_000;
 const OPEN_AUDITOR_EVERY: u16 = 5;
 pub(crate) const MOST_PROVERS: u16 = 200;
-const KINDS: [&str; 5] = ["ledger", "worker", "prover", "relay", "auditor"];
+/// A job has no more shares.
+pub(crate) const MOST_KEEPERS: u16 = 64;
+const KINDS: [&str; 6] = ["ledger", "worker", "prover", "relay", "keeper", "auditor"];
 
 /// The shape of a new cluster. Its fields are the flags of `rootbook init`.
 #[derive(Args, Clone)]
@@ -33,6 +35,9 @@ pub struct Plan {
     /// Relays, which carry deltas to auditors and proof servers
     #[arg(long, value_name = "N", default_value_t = Self::default().relays)]
     pub relays: u16,
+    /// Nodes that pack, snapshot and scrub the store. With none, ledger nodes do it
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub keepers: u16,
     /// Auditors with trial keys. Every fifth, from auditor-1, is open
     #[arg(long, value_name = "N", default_value_t = Self::default().auditors)]
     pub auditors: u16,
@@ -111,6 +116,7 @@ impl Default for Plan {
             ledgers: 3,
             provers: 2,
             relays: 4,
+            keepers: 0,
             auditors: 30,
             ledger_ranges: 1,
             prover_ranges: 1,
@@ -153,7 +159,7 @@ impl Plan {
         let mut shared_hosts = self.hosts_for(None).into_iter().cycle();
         let mut placements = Vec::new();
         let split = if self.ledger_ranges > 1 { self.ledgers } else { 0 };
-        let counts = [self.ledgers, split, self.provers, self.relays, self.auditors];
+        let counts = [self.ledgers, split, self.provers, self.relays, self.keepers, self.auditors];
         let ledger_ranges = self.ranges(self.ledger_ranges, "--ledger-ranges")?;
         let prover_ranges = self.ranges(self.prover_ranges, "--prover-ranges")?;
         let auditor_ranges = self.ranges(self.auditor_ranges, "--auditor-ranges")?;
@@ -166,6 +172,7 @@ impl Plan {
                     "worker" => Role::Worker,
                     "prover" => Role::Prover,
                     "relay" => Role::Relay,
+                    "keeper" => Role::Keeper,
                     _ if index % OPEN_AUDITOR_EVERY == 0 => Role::OpenAuditor,
                     _ => Role::BlindAuditor,
                 };
@@ -242,6 +249,7 @@ impl Plan {
         );
         ensure!(self.provers <= MOST_PROVERS, "--provers must be at most {MOST_PROVERS}");
         ensure!(self.relays <= 64, "--relays must be at most 64");
+        ensure!(self.keepers <= MOST_KEEPERS, "--keepers must be at most {MOST_KEEPERS}");
         ensure!(self.auditors <= 500, "--auditors must be at most 500");
         ensure!((1..=MAX_ROWS).contains(&self.max_rows), "--max-rows must be 1 to {MAX_ROWS}");
         let highest_id = rootbook_ledger::highest_id_after(BatchId(0));
@@ -280,7 +288,7 @@ impl Plan {
 
     fn first_port(&self) -> Result<u16> {
         let workers = if self.ledger_ranges > 1 { self.ledgers * self.ledger_ranges } else { 0 };
-        let count = self.ledgers + workers + self.relays + 2 * self.provers;
+        let count = self.ledgers + workers + self.relays + self.keepers + 2 * self.provers;
         if let Some(first) = self.base_port {
             ensure!(
                 first.checked_add(count - 1).is_some(),
@@ -302,7 +310,7 @@ impl Plan {
         match role {
             Role::Ledger if self.ledger_ranges > 1 => 4.0,
             Role::Ledger | Role::Worker => 8.0 / f64::from(self.ledger_ranges),
-            Role::Prover => 4.0,
+            Role::Prover | Role::Keeper => 4.0,
             _ => 1.0,
         }
     }
@@ -313,7 +321,7 @@ impl Plan {
             Role::Ledger if self.ledger_ranges > 1 => 1.0,
             Role::Ledger | Role::Worker => 8.0 / f64::from(self.ledger_ranges),
             Role::Prover => 8.0,
-            Role::Relay => 1.0,
+            Role::Keeper | Role::Relay => 1.0,
             _ => 4.0,
         }
     }

@@ -1,4 +1,4 @@
-//! Adding and removing ledger nodes and relays while a cluster runs.
+//! Adding and removing ledger nodes, relays and keepers while a cluster runs.
 //!
 //! The roster only says who may talk. Who votes is in the ledger's log, and its leader changes that:
 //! a node is listed before it gets a vote, and until it has lost it.
@@ -29,6 +29,17 @@ impl Control {
     /// Admits a relay, and returns its name and folder. Followers move to it once it has caught up.
     pub async fn add_relay(&self, at: &str) -> Result<(String, PathBuf)> {
         self.add_server(NewServer::new(Role::Relay, at), &[]).await
+    }
+
+    /// It has nothing that the others need, so nothing is waited for.
+    pub async fn remove_keeper(&self, name: &str) -> Result<()> {
+        let _in_turn = self.lock_for_removal()?;
+        let member = self.roster()?.named(name).cloned().or_else(|| self.former_member(name));
+        ensure!(
+            member.is_some_and(|it| it.role == Role::Keeper),
+            "there is no keeper named {name}"
+        );
+        self.shut_out(name).await
     }
 
     /// Takes a ledger node's vote away, and then shuts it out. After a failure, call it again. Says

@@ -1,4 +1,4 @@
-//! Writing the folder of a new ledger node, relay or proof server, and listing it.
+//! Writing the folder of a new ledger node, keeper, relay or proof server, and listing it.
 
 use std::path::PathBuf;
 
@@ -17,7 +17,7 @@ use rootbook_rpc::{Member, Part, Role, Roster};
 use crate::Control;
 use crate::folder::{self, Folder};
 use crate::founding::placement::Placement;
-use crate::founding::plan::MOST_PROVERS;
+use crate::founding::plan::{MOST_KEEPERS, MOST_PROVERS};
 
 /// Seven, and room to add before removing.
 const MOST_LEDGERS: u16 = 9;
@@ -212,6 +212,7 @@ impl Control {
 fn require_room(roster: &Roster, placement: &Placement) -> Result<()> {
     let (most, kind) = match placement.role {
         Role::Ledger => (MOST_LEDGERS, "ledger nodes"),
+        Role::Keeper => (MOST_KEEPERS, "keepers"),
         Role::Relay => (MOST_RELAYS, "relays"),
         _ => (MOST_PROVERS, "proof servers"),
     };

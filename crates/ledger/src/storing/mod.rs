@@ -3,6 +3,7 @@
 //! No root waits for any of this, until the [`queue`] is full.
 
 pub mod cells;
+pub mod keeper_node;
 pub mod orders;
 pub mod promises;
 pub mod queue;

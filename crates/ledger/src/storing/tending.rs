@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use rootbook_archive::{
-    Command, Document, History, HistoryError, Keeper, Kept, Layer, Name, Owner,
+    Command, Document, History, HistoryError, Keeper, Kept, Layer, Made, Name, Owner, Share,
 };
 use rootbook_feed::FeedServer;
 use rootbook_objects::async_trait;
@@ -14,6 +14,7 @@ use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Refusal, Response, StatusCode, reply};
 use tokio::time::{sleep, timeout};
 
+use super::keeper_node::KeeperNodes;
 use super::{orders, promises, snapshot, uploader};
 use crate::node::Node;
 
@@ -28,6 +29,7 @@ struct Tender {
     node: Arc<Node>,
     feed: FeedServer,
     history: History,
+    keeper_nodes: KeeperNodes,
 }
 
 impl Tender {
@@ -117,13 +119,23 @@ impl Owner for Tender {
         (self.node.settings.replica.store.memory_mib << 20) / PARTS_OF_MEMORY
     }
 
+    fn keeper_nodes(&self) -> Vec<String> {
+        self.keeper_nodes.worth_asking()
+    }
+
+    async fn ask_keeper_node(&self, name: &str, share: &Share) -> Result<Made, String> {
+        self.keeper_nodes.ask(name, share).await
+    }
+
     fn rank(&self) -> u32 {
         self.node.turn() as u32
     }
 }
 
 pub async fn run(node: Arc<Node>, feed: FeedServer, history: History) -> Infallible {
-    let owner = Arc::new(Tender { node: node.clone(), feed, history: history.clone() });
+    let keeper_nodes = KeeperNodes::new(node.transport.clone());
+    let owner =
+        Arc::new(Tender { node: node.clone(), feed, history: history.clone(), keeper_nodes });
     let hearing = promises::hear_all(&node, &owner.history);
     tokio::select! {
         biased;

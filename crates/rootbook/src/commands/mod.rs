@@ -19,6 +19,7 @@ mod issue;
 mod join;
 mod jump;
 mod kafka;
+mod keepers;
 mod ledger;
 mod limits;
 mod link_service;

@@ -10,7 +10,8 @@ use clap::Subcommand;
 use super::threads::{on_every_core, on_this_thread};
 use super::{
     anchor, auditor, backup, books, can_stop, certificates, check, control, desk, dismiss, explain,
-    feed_servers, issue, join, kafka, ledger, limits, link_service, links, max_rows, monitor, past,
+    feed_servers, issue, join, kafka, keepers, ledger, limits, link_service, links, max_rows,
+    monitor, past,
 };
 use super::{
     prove, prover, reconcile, run, signing_key, sites, split_keys, spool, status, stream, submit,
@@ -232,6 +233,9 @@ pub enum Operate {
     /// Add or remove a relay
     #[command(subcommand)]
     Relay(feed_servers::Relay),
+    /// Add or remove a node that packs, snapshots and scrubs the store
+    #[command(subcommand)]
+    Keeper(keepers::Keeper),
     /// Add or remove a proof server, for all keys or a range of them
     #[command(subcommand)]
     Prover(prover::Prover),
@@ -275,6 +279,7 @@ impl Operate {
             Self::Restore(restore) => on_every_core(restore.run(output)),
             Self::Move(moving) => on_this_thread(moving.run(output)),
             Self::Ledger(ledger) => on_this_thread(ledger.run(output)),
+            Self::Keeper(keeper) => on_this_thread(keeper.run(output)),
             Self::Relay(relay) => on_this_thread(relay.run(output)),
             Self::Desk(desk) => on_this_thread(desk.run(output)),
             Self::Prover(prover) => on_this_thread(prover.run(output)),

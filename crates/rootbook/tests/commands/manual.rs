@@ -21,7 +21,7 @@ fn page(name: &str) -> String {
 
 #[test]
 fn the_reference_is_what_the_code_makes() {
-    let shell = Shell::with_cluster("--provers 1 --relays 1 --auditors 1");
+    let shell = Shell::with_cluster("--provers 1 --relays 1 --keepers 1 --auditors 1");
     let old = page("reference.md");
     let mut new = old.clone();
     for (name, list) in [
@@ -115,7 +115,7 @@ fn flag(entry: &str, description: &str, usage: &str) -> Option<String> {
 /// Each table of defaults once, after all the places where roles have it.
 fn settings(shell: &Shell) -> String {
     let mut places = BTreeMap::<String, Vec<(String, &str)>>::new();
-    for role in ["ledger", "prover", "relay", "auditor"] {
+    for role in ["ledger", "prover", "relay", "keeper", "auditor"] {
         let printed = shell.run(&format!("node c/{role}-1 --settings")).succeeds();
         for table in printed.trim().split("\n\n") {
             let (heading, values) = table.split_once('\n').unwrap_or((table, ""));

@@ -23,6 +23,7 @@ mod from_the_store;
 mod from_trees;
 mod gateway;
 mod harmed_anchors;
+mod keepers;
 mod killed_replacements;
 mod known_later;
 mod leaked_keys;

@@ -101,6 +101,7 @@ const USUAL: &str = "
     L--------- GET /v1/clock
     L--------- POST /v1/fence-age
     L--------- POST /v1/promises
+    L--------- POST /v1/keeper/share
     L--------- GET /v1/work
     L--------- GET /v1/cells/7
     -W-------- GET /v1/blinders/7/0
@@ -221,9 +222,7 @@ fn the_matrix_reaches_every_route_and_the_printed_table_lists_it() {
     let table = Route::table().to_string();
     assert_eq!(table.lines().count(), 2 + Route::all().count());
     assert!(table.contains(". On a worker: ledger, worker, relay, exchange, backup | A snapshot"));
-    assert!(table.contains(
-        "| `GET /v1/assets/{count}` | all but blind-auditor, monitor, admin, approver |"
-    ));
+    assert!(table.contains("| `GET /v1/head` | all but monitor, admin, approver, keeper |"));
 }
 
 #[tokio::test]

@@ -155,8 +155,9 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// A keeper holds no batch.
     pub fn is_ready_at(&self, batch: u64) -> bool {
-        self.state == "ready" && self.batch >= Some(batch)
+        self.state == "ready" && (self.batch >= Some(batch) || self.role == "keeper")
     }
 
     /// It is ready, and if it is a ledger node, it has found the batch in the store.

@@ -67,7 +67,7 @@ impl Operator<'_> {
             Role::OpenAuditor | Role::BlindAuditor => {
                 self.cluster.revoke(&Revoking { name, ..Revoking::default() }).await?;
             }
-            Role::Worker | Role::Exchange => bail!("{name} cannot be removed"),
+            Role::Worker | Role::Keeper | Role::Exchange => bail!("{name} cannot be removed"),
         }
         self.world.read_ledger_disks();
         self.retire(node).await;
