@@ -87,7 +87,8 @@ busy_ms() {
 brief() {
     jq -r 'def times(of): [.[of + "_p50_ms", of + "_p99_ms", of + "_max_ms"] // 0]
             | map(. * 10 | round / 10) | join("/");
-        "root \(times("published")) cosigned \(times("cosigned")) proof \(times("proof"))"
+        "root \(times("published")) cosigned \(times("cosigned"))"
+        + " last \(times("all_auditors")) proof \(times("proof"))"
         + " late \(.late_roots) backlog \(.backlog_max) stale \(.stale_proofs)"
         + " failed \(.failed_proofs) wrong \(.wrong)"'
 }

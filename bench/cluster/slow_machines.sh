@@ -9,7 +9,8 @@
 # It is a model at a quarter of full size: of the changes, the proofs, the cores, the relays' links and
 # their pace. So the times should be those of full size. PART=16 makes that a sixteenth. Each relay has
 # one link of 100 ms, which its auditors share.
-# RELAY and FOLLOWER are lines of settings, for a relay's server and for every client.
+# RELAY and FOLLOWER are lines of settings, for a relay's server and for every client. At full size, LINK_MBIT_S
+# is a relay's link, PACE_MIB its pace, and SEND_MIB and RECEIVE_MIB the most that a socket holds.
 . "$(dirname "$0")/rig.sh"
 here=$(dirname "$(realpath "$0")")
 part=${PART:-4}
@@ -52,7 +53,7 @@ for n in $(seq "$relays"); do
     port=$(sed -n '/^listen/s/.*:\([0-9]*\)"/\1/p' "$cluster/relay-$n/node.toml")
     sed -i "/^listen/s/$host/0.0.0.0/" "$cluster/relay-$n/node.toml"
     sed -i "s/$host:$port/10.9.$n.2:$port/" "$cluster"/auditor-*/roster.toml
-    settle "relay-$n" server "pace_bytes_per_s = $(((32 << 20) / part))" "${RELAY:-}"
+    settle "relay-$n" server "pace_bytes_per_s = $(((${PACE_MIB:-32} << 20) / part))" "${RELAY:-}"
     settle "relay-$n" client "check_bytes = $(((256 << 10) / part))" "${FOLLOWER:-}"
     run "relay-$n" "${cores[5]}"
 done

@@ -4,6 +4,7 @@
 //! Meanwhile a second stream keeps the batches on time. It starts when another source has had a
 //! batch for longer than the first usually needs, and ends when the first is on time again.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ use super::{FeedClient, Miss};
 const MOST_BATCHES_BEHIND: u64 = 4;
 /// What is taken for usual at first, since a new connection is slow.
 const FIRST_LATENESS: Duration = Duration::from_millis(250);
+/// What is usual is the median of this many batches. Stalls come in runs, so one must not blunt the hedge
+/// against the next. A follower whose own link is slow asks twice for only three.
+const TIMES_KEPT: usize = 5;
 /// A follower that is usually later than this is slow from every source, or the probe will move it.
 const MOST_LATENESS: Duration = Duration::from_millis(500);
 
@@ -44,8 +48,9 @@ pub(super) async fn run(
     let least = Duration::from_millis(subscription.client.0.settings.hedge_ms);
     let mut told = None;
     let mut second = Box::pin(Fuse::terminated());
-    let mut usual = FIRST_LATENESS;
+    let mut times = VecDeque::from([FIRST_LATENESS; TIMES_KEPT]);
     loop {
+        let usual = *Vec::from(times.clone()).select_nth_unstable(TIMES_KEPT / 2).1;
         let (start, mut starting) = watch::channel(None);
         let patience = if second.is_terminated() { least.max(2 * usual) } else { least };
         let may_help = usual <= MOST_LATENESS;
@@ -74,8 +79,8 @@ pub(super) async fn run(
             second.set(Fuse::terminated());
         }
         if let Arrival::Timed(took, _) = arrival {
-            // It rises at once, so that a follower whose own link is slow stops asking twice.
-            usual = took.max((7 * usual + took) / 8).min(subscription.client.stall());
+            times.pop_front();
+            times.push_back(took);
         }
     }
 }

@@ -3,9 +3,9 @@
 //! A stream is a cursor that its connection pulls on. Nothing is ever pushed to it, so a reader
 //! that stops holds one batch, and costs nobody else anything.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -27,6 +27,10 @@ use crate::{Archive, Chunks, CosignatureStore, Inserts};
 const SLICES_AHEAD: usize = 8;
 /// How long the first batch is waited for. Readers give up on a silent server after three seconds.
 const OPENING_PATIENCE: Duration = Duration::from_secs(2);
+
+/// TCP learns of a lost packet from the next that arrives. A batch's last has none, so a heartbeat follows
+/// this soon.
+const CHASER: Duration = Duration::from_millis(10);
 
 /// How a stream of batches is sent.
 pub(super) struct Manner {
@@ -52,6 +56,8 @@ struct Cursor {
     assets: Option<Digest>,
     /// Until when it gives way to a proof server.
     paused_until: Instant,
+    /// Whether a batch was the last thing that it sent.
+    has_just_sent: bool,
 }
 
 /// Each batch from `from` on, and then each new one as it arrives.
@@ -76,6 +82,7 @@ pub(super) async fn batches(
         unfetched: from,
         assets: None,
         paused_until: Instant::now(),
+        has_just_sent: false,
     };
     // Read before the status is sent, so that a batch that cannot be had gets its 410 or 503.
     let mut first = None;
@@ -102,8 +109,12 @@ impl Cursor {
         if Instant::now() < self.paused_until {
             sleep_until(self.paused_until).await;
         }
-        let heartbeat = self.manner.heartbeat;
-        let has_come = timeout(heartbeat, self.source.archive.reached(self.next)).await.is_ok();
+        let Manner { reader, extra, heartbeat, .. } = self.manner;
+        // Only auditors are far away, and readers of the plain feed may count heartbeats as seconds.
+        let chases =
+            mem::take(&mut self.has_just_sent) && reader.is_auditor() && extra != Extra::None;
+        let silence = if chases { CHASER.min(heartbeat) } else { heartbeat };
+        let has_come = timeout(silence, self.source.archive.reached(self.next)).await.is_ok();
         if has_come && self.is_withheld() {
             sleep(heartbeat).await;
         } else if has_come {
@@ -124,6 +135,7 @@ impl Cursor {
         let held = self.source.batch(self.next, Wanted::Range(self.range), reach, patience).await?;
         self.unfetched = self.source.fetch_ahead(&held, self.unfetched);
         self.next += 1;
+        self.has_just_sent = true;
 
         let mut front = Vec::new();
         if extra == Extra::Inserts

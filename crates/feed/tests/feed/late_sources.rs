@@ -210,3 +210,29 @@ async fn a_follower_reads_ahead_by_bytes_and_blames_no_source_for_its_own_pause(
     expect_batches(&mut follower, &chain, (1..=60).map(BatchNumber)).await;
     assert_eq!([home.calls_to("stream"), other.calls_to("stream")], [2, 0]);
 }
+
+/// One batch of half a second once passed for usual, and the next stall was hedged only after a second.
+#[tokio::test(start_paused = true)]
+async fn a_stall_does_not_put_off_the_hedge_against_the_next() {
+    let (cluster, chain) = (Cluster::new(2, 0), Chain::new(BatchNumber(23)));
+    let home = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let mut follower = follow(&cluster, &chain, BatchNumber(0));
+    let mut worst = async |first, last| {
+        let batches = BatchNumber(first)..=BatchNumber(last);
+        worst_delay([&home, &other], &mut follower, &chain, batches).await
+    };
+    let slow_down = |ms| {
+        for source in [&home, &other] {
+            source.conduct.lock().delay_per_chunk = Duration::from_millis(ms);
+        }
+    };
+    worst(1, 20).await;
+    slow_down(40);
+    assert!(worst(21, 21).await >= Duration::from_millis(400));
+    slow_down(0);
+    worst(22, 22).await;
+    home.conduct.lock().hang_at = Some(chain.batch(BatchNumber(23)).slices[2].clone());
+    let took = worst(23, 23).await;
+    assert!(took <= Duration::from_millis(110), "{took:?}");
+}

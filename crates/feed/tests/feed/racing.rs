@@ -157,6 +157,21 @@ async fn a_follower_of_plain_slices_is_never_left_in_silence_for_long() {
     assert!(heartbeats >= 15, "{heartbeats}");
 }
 
+/// If a batch's last packet is lost, only a later one shows that before a time-out.
+#[tokio::test(start_paused = true)]
+async fn a_heartbeat_follows_each_batch_closely() {
+    let (cluster, chain) = (Cluster::new(1, 0), Chain::new(BatchNumber(1)));
+    let source = cluster.feed_server("ledger-1", &chain, GENESIS).await;
+    let client = cluster.client("auditor-2", Sources::FeedServers);
+    let mut follower = client.follow(chain.signed(BatchNumber(0)), Form::Blind, None);
+    pass_seconds(1).await;
+    source.kept.archive.append(chain.batch(BatchNumber(1))).await.unwrap();
+    follower.next().await.unwrap();
+    assert_eq!(follower.source_head(), 0);
+    sleep_until(Instant::now() + 15 * MS).await;
+    assert_eq!(follower.source_head(), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_auditors_that_cosign_soonest_get_a_batch_first_and_the_rest_hardly_later() {
     let mut cluster = Cluster::new(1, 1);
