@@ -4,6 +4,7 @@
 //! may be killed anywhere, and any number may run. Ranks only save them from doing the same work.
 
 mod bookmark;
+mod chore;
 mod delays;
 mod helping;
 mod jobs;
@@ -27,6 +28,7 @@ use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use self::chore::Chore;
 use self::delays::Delays;
 pub use self::helping::Helper;
 use crate::error::HistoryError;
@@ -55,22 +57,6 @@ impl Default for KeeperSettings {
     fn default() -> Self {
         Self { scrub_bytes_per_s: 8 << 20, scrub_pause_ms: 3_600_000 }
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Chore {
-    SmallBlocks,
-    MediumBlocks,
-    LargeBlocks,
-    Snapshots,
-    Floor,
-    Ticks,
-    Sweep,
-}
-
-impl Chore {
-    const LABELS: [&str; 7] =
-        ["small_blocks", "medium_blocks", "large_blocks", "snapshots", "floor", "ticks", "sweep"];
 }
 
 pub struct Keeper {

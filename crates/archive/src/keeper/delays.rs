@@ -11,7 +11,7 @@ use rootbook_io::{Gauge, Labelled, Metrics};
 use rootbook_protocol::BatchNumber;
 use tokio::time::Instant;
 
-use super::Chore;
+use super::chore::Chore;
 use crate::spans::Level;
 
 pub(super) struct Delays {
