@@ -186,6 +186,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Running the full load on separate machines](full-load.md)
 - [From close to published root](commit-latency.md)
 - [Winning back the streamed root](close-to-root.md)
+- [A whole batch, and the leader's link](a-whole-batch.md)
 - [Tails](tails.md)
 - [Throughput on one machine](throughput.md)
 - [Comparing with peers](peers.md)

@@ -81,7 +81,8 @@ async fn run_raft(node: &Node) -> io::Result<Infallible> {
         node.log.save_term(least_term).await?;
         let manifest = node.log.look(|state| state.manifest.clone());
         let manifest = manifest.expect("a log that reached its floor has a checkpoint");
-        let network = Network::new(&node.transport, &node.settings, &node.links, &node.spares);
+        let network =
+            Network::new(&node.transport, &node.settings, &node.log, &node.links, &node.spares);
         let raft = adapter::start(
             node.name(),
             &node.settings,

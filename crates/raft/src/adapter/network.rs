@@ -24,8 +24,9 @@ use super::convert::{self, RaftSnapshot};
 use super::{NodeInfo, Types, Vote};
 use crate::Settings;
 use crate::health::Links;
-use crate::log::Manifest;
+use crate::log::{Log, Manifest};
 use crate::members::id_of;
+use crate::rpc::bursts::Bursts;
 use crate::rpc::messages::{HandOver, Question, RequestVote, Snapshot};
 use crate::rpc::spares::Spares;
 use crate::rpc::{ask, pipeline};
@@ -36,6 +37,7 @@ pub struct Network {
     /// A peer looks up its address in the live roster whenever it dials.
     transport: Transport,
     settings: Arc<Settings>,
+    bursts: Arc<Bursts>,
     links: Arc<Links>,
     spares: Arc<Spares>,
 }
@@ -44,12 +46,14 @@ impl Network {
     pub fn new(
         transport: &Transport,
         settings: &Settings,
+        log: &Arc<Log>,
         links: &Arc<Links>,
         spares: &Arc<Spares>,
     ) -> Self {
         Self {
             transport: transport.clone(),
             settings: Arc::new(settings.clone()),
+            bursts: Arc::new(Bursts::new(log.clone(), links.clone())),
             links: links.clone(),
             spares: spares.clone(),
         }
@@ -59,6 +63,7 @@ impl Network {
         Link {
             peer: self.transport.peer(&target.name),
             settings: self.settings.clone(),
+            bursts: self.bursts.clone(),
             links: self.links.clone(),
             spares: self.spares.clone(),
             heartbeats,
@@ -81,6 +86,7 @@ impl RaftNetworkFactory<Types> for Network {
 pub struct Link {
     peer: Peer,
     settings: Arc<Settings>,
+    bursts: Arc<Bursts>,
     links: Arc<Links>,
     spares: Arc<Spares>,
     heartbeats: bool,
@@ -105,12 +111,15 @@ impl NetStreamAppend<Types> for Link {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let Self { peer, settings, links, spares, heartbeats } = &*self;
+        let Self { peer, settings, bursts, links, spares, heartbeats } = &*self;
         let requests = requests.map(convert::append_message);
         let answers = match heartbeats {
             // No other heartbeat goes out while one is under way, so a lost one must fail soon.
             true => requests.then(|(append, _)| ask(peer, append, 2 * links.patience())).boxed(),
-            false => pipeline::replicate(peer, settings, spares, requests).boxed(),
+            false => {
+                let requests = bursts.clone().pace(id_of(peer.name()), requests).boxed();
+                pipeline::replicate(peer, settings, spares, requests).boxed()
+            }
         };
         let results = answers.map(|answer| Ok(answer.map_err(unreachable)?.into()));
         future::ok(results.boxed()).boxed()

@@ -128,6 +128,20 @@ impl Links {
         round_trips.get(links.len().div_ceil(2)).copied()
     }
 
+    /// The followers that would soonest make a majority with this node, by their distance and their
+    /// work. `None` if too few are ready.
+    pub fn quickest_majority(&self) -> Option<Vec<u64>> {
+        let links = self.links.lock();
+        let time_of = |(&id, link): (&u64, &Link)| {
+            let Report { status, cost, .. } = link.heard(&self.settings)?;
+            let is_ready = status.role == Role::Follower && status.may_lead;
+            is_ready.then(|| (link.round_trip() + cost.work.unwrap_or_default().total, id))
+        };
+        let mut ready = Vec::from_iter(links.iter().filter_map(time_of));
+        ready.sort();
+        Some(ready.get(..links.len().div_ceil(2))?.iter().map(|(_, id)| *id).collect())
+    }
+
     /// Entries from a leader show that it is there, even if they fill the network and delay pings.
     pub fn note_heard(&self, voter: u64, own_term: Term) {
         self.update(voter, |link| link.end_silence(&self.settings, own_term));

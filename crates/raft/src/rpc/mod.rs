@@ -4,6 +4,7 @@
 //! request, which has a connection to itself. So nothing waits behind a batch.
 
 mod admit;
+pub mod bursts;
 pub mod frame;
 pub mod messages;
 mod patience;

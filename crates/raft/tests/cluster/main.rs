@@ -1,6 +1,7 @@
 //! Several nodes together: real log files, calls and Raft, on a simulated disk, network and clock.
 
 mod bad_sectors;
+mod bursts;
 mod chaos;
 mod disks;
 mod failover;
