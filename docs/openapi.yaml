@@ -884,6 +884,9 @@ components:
         ticket: {$ref: "#/components/schemas/Count", description: Keep a submit's first ticket for all of its retries.}
         term: {$ref: "#/components/schemas/Count", description: Send each attempt with the term of the leader that it goes to.}
         max_rows: {type: integer, minimum: 1, maximum: 1000000}
+        has_limits:
+          type: boolean
+          description: There are limits on a batch's net change. A writer that cuts its own batches should then not send a backlog as one.
         fenced_ms_ago:
           type: [integer, "null"]
           minimum: 0

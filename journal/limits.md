@@ -32,13 +32,35 @@ The limits are part of [the control record](control-record.md), and the log has 
 
 Where a looser limit takes two people, so does a new key for the approver. At first it did not, and one signer had 620,000 BTC pass a limit of 500 that way.
 
-The digest is worked out only for a batch that breaks a limit, and whose id has an approval. A restore from the store forgets approvals that were not used, which fails safe. One from survivors keeps them, and nothing withdraws one.
+The digest is worked out only for a batch that breaks a limit, and whose id has an approval. A restore from the store forgets approvals that were not used, which fails safe. One from survivors keeps them.
+
+A withdrawal is the same command with no rows, and ends every approval of its id. It is logged before it is stored, so it works while the store is away, and the store never shows less than may pass.
+The leader takes the approver's calls in turn. Otherwise an approval that waited for a slow store could be logged behind its own withdrawal. The answer lists the ids that still have one, so a mistyped id shows.
 
 ## The connector
 
 An approval names exact rows, but a cut depends on timing, so a restart or a standby would make other rows. The connector therefore saves all that came before the event at fault, and then offers that event alone, once a second.
 If no event breaks the limit by itself, the batch is cut to its first 500 ms, as it would have been had there been no backlog, and only then waits whole. My first plan halved it until it passed. That would have let a flood of small mistakes through.
 After a batch that was cut down, the next closes at once. While it waited for its period, the connector saved 20 s of a backlog in 20 s, and never caught up.
+
+### A backlog hid a wrong deposit
+
+Limits hold a batch's net change, and the connector put a whole backlog into one batch. With `most_in` at 500, a deposit of 5,000 was signed along with the next four minutes' withdrawals.
+
+| Option | Why not |
+|---|---|
+| Limit credits and debits apart, not their net | Every trade has both, so the limit would be one on volume. |
+| The connector learns the limits, and merges periods that each pass | It would catch up sooner, but needs the totals for `most_owed`, and a second copy of the rule. |
+| **While there are limits, a batch spans 500 ms of its events' times** | Chosen. The ticket says whether there are any. A backlog then costs a commit for each 500 ms, back to back. |
+
+The obvious form, 500 ms from the batch's first event, lets one producer's slow clock begin every batch, and holds the other partitions back by as much. So a period never begins before the newest event that an earlier batch has met, and each partition has its own 500 ms as well. A batch that is narrowed forgets that beginning, or the far event that had ended it would join the next.
+
+The spool sends each file as its own batch, and the PostgreSQL recipe's `follow` each close, however far behind they are. But the recipe can cut only where it took a snapshot. While nothing calls `close()`, all trades go into one batch, and `mend` skips batches. Its page says so.
+
+## How it is checked
+
+The checker's record has each change of `most_in`, each approval and each withdrawal, with the time for which it was in doubt. A `too_much_in` must name the amount that the model adds after a batch that it can have followed, and a limit that can have been in force, for rows that were not surely approved. A saved batch over every such limit must have been possibly approved.
+Before, it compared only the sum of the rows, which is wrong for a batch of balances. `search --limits` draws all this under each theme's faults. Without the flag, no seed draws anything more.
 
 ## Speed
 
@@ -51,17 +73,11 @@ These are from one run of that script, in a debug build on a busy machine, so th
 | 2 | 40 ms | 41 ms | 63 ms | 46 ms |
 | 100,000 | 630 ms | 594 ms | 196 ms | 667 ms |
 
-## Next steps
-
-1. **A Kafka backlog is netted in one batch,** so later withdrawals can hide a deposit that is over its limit. This is a wrong result. While any limit is set, the connector should cut a backlog into its periods before it offers them, and close them back to back. It must first learn from the ledger that there are limits. Taking only one period at a time also ends the cost that the next section names first.
-2. `control sign --show` must list each limit that changes, with its old and new value.
-3. Let the approver withdraw an approval that was not used.
-4. Measure what limits cost a root, and add them to the simulator's searches.
-
 ## Open
 
-- A backlog whose sum breaks a limit is offered whole, up to `max_rows`, for each 500 ms of it that is saved. So the connector gains on it only while that rejection and the save take under 500 ms. Carrying the narrowing over to the next batch would mend that, but must leave the rows of an approval the same for every connector.
+- While there are limits, the connector gains on a backlog only if a ticket and a commit take under 500 ms together. Events that all carry one time are one period.
+- The PostgreSQL recipe nets whatever happens while no batch is closed.
 - An approval needs the store. While that is away, a batch that breaks a limit waits.
 - A change of the approver's certificate needs its folder back in the cluster folder, as for any job. So does a new authority.
-- The simulator meets limits in scenarios, and not in its random searches.
+- The simulator and the checker know only `most_in`. The other limits share its code, and are tested on real processes.
 - Reads of `--approvals` need the store's keys.

@@ -13,6 +13,7 @@ from pathlib import Path
 ROOTBOOK = os.environ.get("ROOTBOOK", str(Path(__file__).parents[2] / "target/release/rootbook"))
 PORT = os.environ.get("PORT", "21000")
 SECONDS = os.environ.get("SECONDS_EACH", "6")
+ROUNDS = int(os.environ.get("ROUNDS", "1"))
 HEADER = "asset,most_in,most_out,most_owed,balanced\n"
 AMPLE = ",1e20,1e20,3e20,no\n".replace("e20", "0" * 20)
 
@@ -70,6 +71,6 @@ def commands() -> None:
 
 
 if __name__ == "__main__":
-    for name, flags in (("whole", ""), ("split", "--ledger-ranges 2")):
+    for name, flags in (("whole", ""), ("split", "--ledger-ranges 2")) * ROUNDS:
         print(f"{name}, p50/p99: none {roots(flags, '')}, limits {roots(flags, '*' + AMPLE)}")
     commands()

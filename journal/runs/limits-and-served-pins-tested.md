@@ -11,10 +11,10 @@ Each was shown by a script with a control, and put in [Known issues](../../docs/
 | Fault | What was seen | Cause, from reading |
 |---|---|---|
 | `restore` passes over a damaged last batch | The machines and the anchor were lost, and files 4 to 8 copied in. With one bit flipped in the header of 8, it exited 0 at batch 7, with no warning. | `saved_headers` skips a file that it cannot check. |
-| A backlog hides a wrong deposit | With `most_in` at 500, an event of 5,000 was saved with the next four minutes' withdrawals. Alone, it waited. | Limits hold a batch's net change, and a backlog is narrowed only after a rejection. |
+| A backlog hides a wrong deposit | With `most_in` at 500, an event of 5,000 was saved with the next four minutes' withdrawals. Alone, it waited. | Since fixed. Limits hold a batch's net change, and a backlog was narrowed only after a rejection. |
 | The connector never gains on a backlog whose sum passes a limit | It saved 20 s of a backlog of 120 s in 20 s. With a high limit it saved all. | Since fixed. A batch was narrowed to its first 500 ms, and the next still waited a whole period. |
 | A dropped batch keeps its flows | `spool add --replace` with no rows was rejected as unbalanced. | Since fixed. A replacement inherited them. |
-| The second signer is not shown the limits | `control sign --show` said only `changes the limits on batches`. | The history has one line for any such change. |
+| The second signer is not shown the limits | `control sign --show` said only `changes the limits on batches`. | Since fixed. The history had one line for any such change. |
 | A drill ignores copied batches after a lost anchor | It named batch 3, and `restore` reached 8. | It goes only as far as the anchor knows. |
 
 The manual said that a restore forgets an unused approval. One from survivors keeps it, with whole and with split nodes, so that sentence was corrected.
@@ -37,7 +37,6 @@ The manual said that a restore forgets an unused approval. One from survivors ke
 ## Small things, with no script
 
 - A connector that waits for an approval does not report a stop, as a spool does.
-- The `rootbook approve` that the connector prints lacks `-c`.
 - `USDT,20,000,000,,` in a file of limits is read as 20, 0 and 0, though it has a cell too many. The command prints what it read.
 - A zero balance in an unlisted asset is saved.
 - A statement that fails on its `--scratch` leaves its folder, so the next try is refused until that is removed.

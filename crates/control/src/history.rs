@@ -72,6 +72,9 @@ fn differences(before: &SignedRecord, after: &SignedRecord) -> Vec<String> {
     }
     if before.rules() != after.rules() {
         what.push("changes the limits on batches".into());
+        if let Some((old, new)) = before.rules().zip(after.rules()) {
+            what.extend(old.limits.changes_to(&new.limits));
+        }
     }
     what.extend(new.order.map(|order| match order {
         HistoryOrder::Pin(batch) => format!("pins batch {batch}"),

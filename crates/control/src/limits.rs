@@ -1,5 +1,6 @@
 //! The limits on batches, and the approver, whose key lets one batch pass them and can do nothing else.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,13 +12,14 @@ use rootbook_client::folder::RealPlatform;
 use rootbook_client::submit::BatchLimits;
 use rootbook_client::submit::api::{Approval, KeptApproval};
 use rootbook_io::Retry;
+use rootbook_protocol::BatchId;
 use rootbook_rpc::{APPROVER, Peer, Role, Route, StatusCode, Transport};
 
 use crate::Control;
 use crate::folder::{self, Folder};
 
-/// Longer than a leader waits for the store.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(15);
+/// Longer than a leader waits for the store, for this call and for one before it.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(25);
 const LEADER_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -69,8 +71,8 @@ impl Approver {
         folder.transport(&RealPlatform, APPROVER).map(Self)
     }
 
-    /// Returns once the ledger goes by it. It is safe to repeat.
-    pub async fn approve(&self, approval: Approval) -> Result<KeptApproval> {
+    /// Returns once the ledger goes by it, with the ids that then have an approval. It is safe to repeat.
+    pub async fn approve(&self, approval: Approval) -> Result<BTreeSet<BatchId>> {
         let mut retry = Retry::every(RETRY_PAUSE).within(LEADER_PATIENCE);
         loop {
             let ask = async |node: Peer| {
@@ -85,7 +87,7 @@ impl Approver {
                     Err(error) if error.status() != Some(StatusCode::CONFLICT) => {
                         troubles.push(format!("{}: {error}", node.name()));
                     }
-                    decided => return decided.context("it is not approved"),
+                    decided => return decided.context("the ledger refuses"),
                 }
             }
             ensure!(

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use rootbook_books::without_amounts;
 use rootbook_client::folder::{ClusterFolder, SeenKeeper};
 use rootbook_client::status::stored_id;
-use rootbook_client::submit::api::Position;
+use rootbook_client::submit::api::{Bounds, Position};
 use rootbook_client::submit::{Dated, Outcome, Pending, Submitter, SubmitterSettings};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::Transport;
@@ -128,10 +128,10 @@ impl Exchange {
         submitter.last_note().await.with_context(|| submitter.trouble())
     }
 
-    /// The most rows that the ledger takes in a batch.
-    pub async fn max_rows(&self) -> Result<u32> {
+    /// The most rows that the ledger takes in a batch, and whether it has limits.
+    pub async fn bounds(&self) -> Result<Bounds> {
         let submitter = self.submitter();
-        submitter.max_rows().await.with_context(|| submitter.trouble())
+        submitter.bounds().await.with_context(|| submitter.trouble())
     }
 
     /// The newest reason why a call failed, for a caller who is still waiting.

@@ -22,7 +22,7 @@ pub mod stream;
 pub use exchange::Exchange;
 pub use issuer::Issuer;
 pub use open::OpenBatch;
-pub use rootbook_client::submit::api::Position;
+pub use rootbook_client::submit::api::{Bounds, Position};
 pub use rootbook_client::submit::{
     BadFlows, Batch, Dated, Flow, Flows, Kind, LastNote, Malformed, Note, Outcome, Reason, Row,
     Rows, SavedNote, Shortfall, Shortfalls, Sign,

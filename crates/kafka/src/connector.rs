@@ -236,12 +236,19 @@ impl Maker<'_> {
         tell: &mut impl FnMut(Decided),
     ) -> Result<Option<u64>, Ended> {
         let id = after.checked_add(1).context("no id is left")?;
-        let most_rows = from_the_ledger(self.exchange, self.exchange.max_rows()).await? as usize;
+        let bounds = from_the_ledger(self.exchange, self.exchange.bounds()).await?;
         let exchange = self.exchange;
         let open = || exchange.open_batch(id, Some(after), Kind::Changes);
         let mut batch = open();
+        let began = Instant::now();
         let mut room = loop {
-            let room = self.shared.cutter.lock().take(most_rows, |row| push(&mut batch, row))?;
+            let room = self.shared.cutter.lock().take(bounds, |row| push(&mut batch, row))?;
+            // On a live topic the events' period ends about when ours does, and that is no backlog.
+            let is_nearly_due =
+                began.elapsed() >= PERIOD / 2 && Instant::now() + PERIOD / 5 >= *closes_at;
+            if room == Room::Full && bounds.has_limits && is_nearly_due {
+                break Room::Left;
+            }
             if room == Room::Full || Instant::now() >= *closes_at {
                 break room;
             }
@@ -251,8 +258,9 @@ impl Maker<'_> {
             return Ok(None);
         }
         let is_on_time = room == Room::Left && closes_at.elapsed() < PERIOD / 2;
-        *closes_at = if is_on_time { *closes_at } else { Instant::now() } + PERIOD;
-        self.shared.cutter.lock().close(most_rows, |row| push(&mut batch, row));
+        let now = Instant::now();
+        *closes_at = if is_on_time { now.min(*closes_at) } else { now } + PERIOD;
+        self.shared.cutter.lock().close(bounds.max_rows as usize, |row| push(&mut batch, row));
         let refilled = |cutter: &Cutter| {
             let mut batch = open();
             cutter.rows().for_each(|row| push(&mut batch, row));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use rootbook_exchange::{Amount, Reason, Row, Shortfall, Sign};
+use rootbook_exchange::{Amount, Bounds, Reason, Row, Shortfall, Sign};
 use rootbook_kafka::cutting::{Cut, Cutter, Event, Limited, Record, Room, Settings, Skips, Stop};
 use serde_json::json;
 
@@ -164,7 +164,9 @@ impl World {
 
     fn take(&mut self, it: &mut Connector) -> Result<(), Stop> {
         if it.closed.is_none() {
-            it.room = it.cutter.take(self.most_rows, |row| it.sent.push(change(row)))?;
+            let has_limits = self.ledger.most_in.or(self.ledger.most_owed).is_some();
+            let bounds = Bounds { max_rows: self.most_rows as u32, has_limits };
+            it.room = it.cutter.take(bounds, |row| it.sent.push(change(row)))?;
         }
         Ok(())
     }
@@ -528,6 +530,46 @@ fn only_what_breaks_a_limit_waits_for_an_approval_and_a_backlog_is_cut_as_it_cam
     assert_eq!(world.waited, [&["large"][..], &["d", "e"], &["last straw"]]);
     assert_eq!(world.applied().len(), 9);
     world.check_remaking();
+}
+
+/// A batch that is narrowed must not leave the next one's period at the far event that ended it.
+#[test]
+fn no_later_event_of_a_backlog_shares_a_batch_with_a_wrong_deposit() {
+    let change = |time_ms, id, amount| (time_ms, event(id, &[("kim", amount)]));
+    let wrong = partition([change(0, "small", 1), change(499, "wrong", 50)]);
+    for gap_ms in [500, 240_000] {
+        let later = partition([change(499 + gap_ms, "withdrawal", -45)]);
+        let mut world = World::new(0, vec![wrong.clone(), later], 100);
+        world.ledger.most_in = Some(10);
+        let mut it = world.start().unwrap();
+        (0..3).for_each(|_| world.batch(&mut it).unwrap());
+        assert_eq!(world.waited, [["wrong"]]);
+        assert_eq!(world.applied().len(), 3);
+    }
+}
+
+#[test]
+fn with_limits_a_producers_slow_clock_holds_back_no_other_and_its_backlog_is_still_cut() {
+    let events = |name: &str, first_ms: i64| {
+        partition((0..9).map(|n| (first_ms + 600 * n, event(&format!("{name}{n}"), &[]))))
+    };
+    let mut world = World::new(0, vec![events("slow", 0), events("right", 60_000)], 100);
+    world.ledger.most_in = Some(10);
+    let mut it = world.start().unwrap();
+    for end in 1..=5 {
+        world.ends = vec![end; 2];
+        (0..2).for_each(|_| world.batch(&mut it).unwrap());
+        assert_eq!(world.applied().len() as u64, 2 * end);
+    }
+    // Whenever a batch begins, the slow partition has something new.
+    for end in 6..=7 {
+        world.ends = vec![end, 6];
+        world.batch(&mut it).unwrap();
+    }
+    assert!(world.applied().contains(&"right5"));
+    world.ends = vec![9, 6];
+    world.batch(&mut it).unwrap();
+    assert!(world.applied().contains(&"slow7") && !world.applied().contains(&"slow8"));
 }
 
 #[test]

@@ -15,8 +15,9 @@ use rootbook_submit::api::MIN_TERM_HEADER;
 
 use crate::commit::reports;
 use crate::delegates;
+use crate::leader::approvals::Approving;
 use crate::leader::passing::{self, Passing};
-use crate::leader::{approvals, batch_rules, fence_dating, files, requests};
+use crate::leader::{batch_rules, fence_dating, files, requests};
 use crate::node::Node;
 use crate::rollback;
 use crate::split::serve_blinder;
@@ -30,6 +31,7 @@ struct Routes {
     node: Arc<Node>,
     feed: FeedServer,
     store: History,
+    approving: Approving,
 }
 
 type Answering = BoxFuture<'static, Result<Response, Refusal>>;
@@ -39,7 +41,7 @@ pub fn handler(
     feed: FeedServer,
     store: History,
 ) -> impl Fn(Caller, Request) -> Answering {
-    let routes = Arc::new(Routes { node, feed, store });
+    let routes = Arc::new(Routes { node, feed, store, approving: Approving::default() });
     move |caller, request| routes.clone().answer(caller, request).boxed()
 }
 
@@ -136,7 +138,7 @@ impl Routes {
             Route::Approve => {
                 admit_exchange().await?;
                 let approval = read_json(request, MAX_JSON_BYTES).await?;
-                approvals::approve(node, &self.store, &caller, approval).await
+                self.approving.answer(node, &self.store, &caller, approval).await
             }
             Route::LogRules => {
                 admit_exchange().await?;

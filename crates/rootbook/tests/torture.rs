@@ -9,7 +9,7 @@ use std::process::Command;
 
 use rootbook_checker::Rule::{self, *};
 use rootbook_checker::record::{
-    self, Answer, Ask, Exit, FailedChore, Fault, Fork, Hex, Question, Reason, Record, Reply,
+    self, Answer, Ask, Exit, FailedChore, Fault, Fork, Hex, Limit, Question, Reason, Record, Reply,
     SeenCosignature, Span, Start, Submit,
 };
 use rootbook_checker::spec::{Header, Position};
@@ -167,6 +167,10 @@ const FALSIFICATIONS: &[(Rule, Falsify)] = &[
         record.reject(Reason { row: Some(0), ..reason("overdraft") }).after = None
     }),
     (FalseReason, |record| _ = record.reject(reason("fenced"))),
+    (FalseReason, |record| _ = record.reject(reason("too_much_in"))),
+    (LimitPassed, |record| {
+        record.events.limits.push(Limit { span: Span { began: 0, ended: 0 }, most_in: Some(0) })
+    }),
     (FalseReason, |record| {
         // The question was answered before the submit began.
         let Submit { id, span, .. } = *record.reject(reason("fenced"));

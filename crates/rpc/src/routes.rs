@@ -122,7 +122,7 @@ routes! {
     LastNote: GET "/v1/note" => EXCHANGE;
     /// Tells the leader why the exchange sends no batch
     Stopped: POST "/v1/stopped" => EXCHANGE;
-    /// Lets one batch pass the limits, from the leader
+    /// Lets one batch pass the limits, or withdraws that, from the leader
     Approve: POST "/v1/approvals" => APPROVER_KEY;
     /// Hands over to another signing key
     SigningKey: POST "/v1/signing-key" => ADMIN_KEY;

@@ -73,6 +73,9 @@ pub struct Ticket {
     pub ticket: u64,
     pub term: u64,
     pub max_rows: u32,
+    /// Whether there are [limits](crate::BatchLimits) on a batch's net change.
+    #[serde(default)]
+    pub has_limits: bool,
     /// If the id is fenced: at least this long has passed since `outcome` last called it rejected.
     pub fenced_ms_ago: Option<u64>,
     /// No node that answers knows when that fence was raised, so it may be any older than it seems.
@@ -90,6 +93,14 @@ pub struct Ticket {
     /// has been silent for over 4 s.
     #[serde(default)]
     pub reading: Vec<SubmitName>,
+}
+
+/// What a writer that cuts its own batches must know of the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds {
+    pub max_rows: u32,
+    /// They hold a batch's net change, so a backlog must not be sent as one batch.
+    pub has_limits: bool,
 }
 
 /// Where a writer goes on from. Both are of one moment.
@@ -123,16 +134,17 @@ pub struct KeyChange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Approval {
     pub id: BatchId,
-    /// Their [digest](crate::approval_digest).
-    pub rows: Digest,
+    /// Their [digest](crate::approval_digest). `None` withdraws every approval of the id.
+    pub rows: Option<Digest>,
 }
 
-/// An approval, as the store keeps it for ever.
+/// An approval or a withdrawal, as the store keeps it for ever.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptApproval {
     pub id: BatchId,
     /// The rows' digest, hashed with the ledger's secret so that no account can be guessed from it.
-    pub mark: Digest,
+    /// A withdrawal has none.
+    pub mark: Option<Digest>,
     pub time_ms: u64,
     pub by: String,
     pub key: PublicKey,

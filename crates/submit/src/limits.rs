@@ -1,6 +1,6 @@
 //! How far one batch may move what is owed in each asset, and the name by which one is let past that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rootbook_protocol::{Amount, Asset, Digest, Total};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,35 @@ impl BatchLimits {
         self.listed.get(asset).or(self.others.as_ref())
     }
 
+    /// Says how `next` differs, with a line for each limit. It goes by what holds for an asset, so
+    /// one that leaves the list is told with the limits that it then falls under.
+    pub fn changes_to(&self, next: &Self) -> Vec<String> {
+        let in_force = |limits: &Self, asset: Option<&Asset>| {
+            let own = asset.map_or(limits.others.as_ref(), |asset| limits.of(asset));
+            own.copied().or(limits.is_empty().then(AssetLimits::default))
+        };
+        let assets = BTreeSet::from_iter(self.listed.keys().chain(next.listed.keys()));
+        let mut lines = Vec::new();
+        for asset in assets.into_iter().map(Some).chain([None]) {
+            let name = asset.map_or("every other asset", Asset::as_str);
+            match (in_force(self, asset), in_force(next, asset)) {
+                (None, None) => {}
+                (Some(_), None) => lines.push(format!("rejects batches in {name}")),
+                (None, Some(new)) => {
+                    let cells = new.cells().map(|(limit, value)| format!("{limit} {value}"));
+                    lines.push(format!("allows batches in {name}, with {}", cells.join(", ")));
+                }
+                (Some(old), Some(new)) => {
+                    let cells = old.cells().into_iter().zip(new.cells());
+                    for ((limit, old), (_, new)) in cells.filter(|(old, new)| old != new) {
+                        lines.push(format!("changes {limit} of {name} from {old} to {new}"));
+                    }
+                }
+            }
+        }
+        lines
+    }
+
     /// Whether `next` may let a batch pass that these would reject.
     pub fn is_loosened_by(&self, next: &Self) -> bool {
         let is_looser = |old: Option<&AssetLimits>, new: Option<&AssetLimits>| {
@@ -72,6 +101,16 @@ impl AssetLimits {
             let most = passed(self.most_owed, after).filter(|_| after > before)?;
             Some(Reason::TooMuchOwed { asset, amount: after, most })
         }
+    }
+
+    fn cells(&self) -> [(&'static str, String); 4] {
+        let amount = |most: Option<Amount>| most.map_or("unlimited".into(), |it| it.to_string());
+        [
+            ("most_in", amount(self.most_in)),
+            ("most_out", amount(self.most_out)),
+            ("most_owed", amount(self.most_owed)),
+            ("balanced", if self.balanced { "yes" } else { "no" }.into()),
+        ]
     }
 
     fn is_loosened_by(&self, next: &Self) -> bool {

@@ -21,6 +21,7 @@ pub enum Rule {
     SavedIdCalledRejected,
     SavedWithOtherRows,
     FalseReason,
+    LimitPassed,
     DamagedRequestTaken,
     HeldUp,
     WrongTime,

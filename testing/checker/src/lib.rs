@@ -53,6 +53,7 @@ pub fn check<I: Iterator<Item = Result<Ask>>>(
     let mut findings = Findings::default();
     let facts = Facts::establish(record, asks(), &mut findings)?;
     rules::answers::check(&facts, &mut findings);
+    rules::limits::check(&facts, &mut findings);
     let proofs = rules::proofs::check(asks(), &facts, &mut findings)?;
     rules::commands::check(&facts, &mut findings);
     rules::nodes::check(&facts, &mut findings);

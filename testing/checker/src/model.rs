@@ -77,6 +77,16 @@ impl Model {
         Ok(writes)
     }
 
+    /// How far they would move the total of each asset.
+    pub fn movement(&self, writes: &Writes) -> Vec<i128> {
+        let mut moved = vec![0; ASSET_NAMES.len()];
+        for &(slot, new) in writes {
+            moved[self.books.asset_number(slot)] +=
+                new as i128 - self.balances[slot as usize] as i128;
+        }
+        moved
+    }
+
     /// Gives the writes that undo these.
     pub fn write(&mut self, writes: &Writes) -> Writes {
         let replace = |&(slot, amount): &(Slot, u128)| {

@@ -18,9 +18,19 @@ pub struct Replayed<'a> {
     /// From genesis.
     pub batches: Vec<ReplayedBatch<'a>>,
     pub by_id: BTreeMap<u64, Calls<'a>>,
-    /// The row that a submit would overdraw at, by its call and the batch that it would follow. It
-    /// is worked out only for ids that were rejected for an overdraft.
-    pub overdrafts: BTreeMap<(u64, u64), usize>,
+    /// By a submit's call and the batch that it would follow. They are worked out only for ids that
+    /// were rejected for an overdraft or a limit.
+    pub trials: BTreeMap<(u64, u64), Trial>,
+}
+
+/// What a submit would do to the books.
+#[derive(PartialEq, Eq)]
+pub enum Trial {
+    Overdraws {
+        row: usize,
+    },
+    /// The total of each asset, by the workload's number for it.
+    Moves(Vec<i128>),
 }
 
 pub struct ReplayedBatch<'a> {
@@ -68,15 +78,17 @@ pub fn run<'a>(record: &'a Record, chain: &Chain, findings: &mut Findings) -> Re
     chain.headers.iter().chain(&chain.fork).for_each(|it| _ = by_id.entry(it.id).or_default());
     record.submits.iter().for_each(|it| by_id.entry(it.id).or_default().submits.push(it));
     record.questions.iter().for_each(|it| by_id.entry(it.id).or_default().questions.push(it));
-    let mut overdrawn: HashMap<Option<u64>, Vec<&Submit>> = HashMap::new();
-    for calls in by_id.values().filter(|it| it.answers().any(|it| it.1.has_code("overdraft"))) {
-        calls.submits.iter().for_each(|it| overdrawn.entry(it.after).or_default().push(it));
+    let mut to_try: HashMap<Option<u64>, Vec<&Submit>> = HashMap::new();
+    let goes_by_books =
+        |answer: &Answer| answer.has_code("overdraft") || answer.has_code("too_much_in");
+    for calls in by_id.values().filter(|it| it.answers().any(|it| goes_by_books(it.1))) {
+        calls.submits.iter().for_each(|it| to_try.entry(it.after).or_default().push(it));
     }
     let samples: HashMap<_, _> = record.samples.iter().map(|it| (it.batch, it)).collect();
 
     let books = &record.setup.books;
     let mut model = Model::at_genesis(&record.setup, chain.headers[0].slice_bits);
-    let (mut batches, mut overdrafts, mut last) = (Vec::new(), BTreeMap::new(), None);
+    let (mut batches, mut trials, mut last) = (Vec::new(), BTreeMap::new(), None);
     for (header, &seen_at) in chain.headers.iter().zip(&chain.seen_at) {
         let mut applied = None;
         if let Some(last) = last.replace(header) {
@@ -99,10 +111,12 @@ pub fn run<'a>(record: &'a Record, chain: &Chain, findings: &mut Findings) -> Re
             let what = || format!("batch {}", header.batch);
             findings.require(Rule::WrongDelta, seen_at, what, model.compare(sample, header));
         }
-        for submit in [Some(header.id), None].iter().filter_map(|it| overdrawn.get(it)).flatten() {
-            if let Err(row) = model.net(&submit.rows.batch(books)) {
-                overdrafts.insert((submit.call, header.batch), row);
-            }
+        for submit in [Some(header.id), None].iter().filter_map(|it| to_try.get(it)).flatten() {
+            let trial = match model.net(&submit.rows.batch(books)) {
+                Ok(writes) => Trial::Moves(model.movement(&writes)),
+                Err(row) => Trial::Overdraws { row },
+            };
+            trials.insert((submit.call, header.batch), trial);
         }
         let sent = by_id[&header.id].submits.iter().map(|submit| submit.span.began).min();
         let sent_before = batches.last().map_or(0, |it: &ReplayedBatch| it.first_sent);
@@ -113,7 +127,7 @@ pub fn run<'a>(record: &'a Record, chain: &Chain, findings: &mut Findings) -> Re
             totals: model.totals_by_asset(),
         });
     }
-    Replayed { batches, by_id, overdrafts }
+    Replayed { batches, by_id, trials }
 }
 
 fn count(submit: &Submit, books: &Books, findings: &mut Findings) {

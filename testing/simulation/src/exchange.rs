@@ -10,21 +10,26 @@ use futures::future::{join, join_all, join3};
 use futures::stream::StreamExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rootbook_checker::record::Submit;
 use rootbook_client::submit::{self, CloseTime, Dated, Outcome, SubmitterSettings};
+use rootbook_control::Approver;
 use rootbook_exchange::{Exchange, OpenBatch};
 use rootbook_io::Clock;
 use rootbook_protocol::SignedHeader;
+use rootbook_rpc::APPROVER;
 use rootbook_workload::{Batch, Kind, Slot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::books::{self, SLOTS, draw_batch};
 use crate::clock::now;
+use crate::limits;
 use crate::process::{EXCHANGE, Process};
 use crate::site::Site;
 use crate::world::World;
 
 pub const FOR_EVER: Duration = Duration::from_secs(3600);
 const PATIENCES: [Duration; 3] = [Duration::from_millis(15), Duration::from_millis(400), FOR_EVER];
+const APPROVERS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A lull aims at this many batches.
 const RUSHED: u64 = 130;
@@ -61,6 +66,10 @@ pub async fn run(world: &World, process: &Process) -> Result<()> {
             match random.random_bool(0.5) {
                 true => session.burst(&asker, &mut random).await,
                 false => session.stream(&asker, &mut random).await,
+            }
+            if world.shape.has_limits {
+                let approver = Approver(process.cluster()?.transport_of(APPROVER)?);
+                session.appeal(&asker, &approver, &mut random).await;
             }
             sleep(Duration::from_millis(random.random_range(0..300))).await;
         }
@@ -204,6 +213,26 @@ impl<'a> Session<'a> {
         };
         let read = outcomes.for_each_concurrent(None, |noted| async { drop(noted.await) });
         join3(write, read, interfere).await;
+        asker.settle().await;
+    }
+
+    /// Sends the next batch again if it broke a limit, with an approval that may be for other rows,
+    /// withdrawn, or never confirmed.
+    async fn appeal(&self, asker: &Self, approver: &Approver, random: &mut SmallRng) {
+        let (last_saved, _) = self.world.observer.lock().last_ids();
+        let is_limited = |it: &&Submit| it.id > last_saved && it.answer.has_code("too_much_in");
+        let limited = self.world.observer.lock().submits.iter().rfind(is_limited).cloned();
+        let Some(Submit { id, rows, .. }) = limited else { return };
+        let rows = rows.batch(&self.world.setup.books).into_owned();
+        let approved = if random.random_bool(0.8) { rows.clone() } else { draw_batch(random) };
+        for call in
+            [Some(approved), None].into_iter().take(1 + usize::from(random.random_bool(0.3)))
+        {
+            let approving = limits::approve(self.world, approver, id, call);
+            let _recorded = timeout(APPROVERS_PATIENCE, approving).await;
+            sleep(Duration::from_millis(random.random_range(0..200))).await;
+        }
+        let _recorded = self.submit(id, Some(last_saved), rows).1.await;
         asker.settle().await;
     }
 

@@ -11,6 +11,7 @@ mod faults;
 mod folders;
 mod forks;
 mod levels;
+mod limits;
 mod links;
 mod machine;
 mod notebook;

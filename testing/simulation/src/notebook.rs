@@ -14,6 +14,7 @@ pub enum Chore {
     Tend(Tending),
     ChangeSigningKey,
     ChangeCertificates,
+    ChangeLimits,
     AddProver,
     RemoveProver,
     EnrolAuditor,

@@ -92,6 +92,8 @@ pub struct Observer {
     /// Each one's `call` is its place here.
     pub submits: Vec<Submit>,
     pub questions: Vec<Question>,
+    pub limits: Vec<record::Limit>,
+    pub approvals: Vec<record::Approval>,
     pub asks: Vec<Ask>,
     statuses: Vec<Status>,
     /// When each restore ended, and at which batch.
@@ -250,6 +252,10 @@ impl Observer {
         self.cosigned.retain(|_, (cosignature, _)| cosignature.batch <= newest);
         self.statuses.iter_mut().for_each(|status| forget_roots_after(status, newest));
         self.restores.push((micros(now()), newest));
+        // One from the store forgets approvals, and one from survivors does not.
+        let span = Span { began: micros(now()), ended: NEVER };
+        let ids = BTreeSet::from_iter(self.approvals.iter().map(|it| it.id));
+        self.approvals.extend(ids.into_iter().map(|id| record::Approval { span, id, rows: None }));
         self.asks.retain(|ask| match ask.reply {
             // A refusal that was right for a header that is now forgotten would look wrong.
             Reply::Refused(410, _) => {
@@ -272,6 +278,8 @@ impl Observer {
         (self.events.iter().cloned().chain(headers).chain(cosignatures))
             .chain(self.submits.iter().cloned().map(Event::Submit))
             .chain(self.questions.iter().cloned().map(Event::Question))
+            .chain(self.limits.iter().cloned().map(Event::Limit))
+            .chain(self.approvals.iter().cloned().map(Event::Approval))
             .chain(self.statuses.iter().cloned().map(Event::Status))
             .chain(self.faults.iter().cloned().map(Event::Fault))
             .chain(self.losses.iter().map(|loss| Event::DiskLoss(micros(loss.at))))

@@ -34,6 +34,7 @@ use crate::{forks, levels, points};
 /// Sooner than a sweep can take what was written since.
 const CHRONICLE_MS: u128 = 200;
 const OWED: &str = "requests that were owed an answer";
+const OVER_A_LIMIT: &str = "batches over a limit";
 /// The record ends with a second header. The run goes on until every auditor can have been sent it.
 const AFTER_A_FORK: Duration = Duration::from_secs(7);
 
@@ -185,6 +186,7 @@ fn tally(world: &World, faults: &Faults, report: &Report) -> Tally {
         ("batches", observer.head()),
         ("proofs", report.proofs),
         ("requests owed an answer", report.figures.get(OWED).copied().unwrap_or(0)),
+        ("batches approved past a limit", report.figures.get(OVER_A_LIMIT).copied().unwrap_or(0)),
         ("chores", chores_done),
         ("restores", restores),
         ("anchors founded", anchors_founded),

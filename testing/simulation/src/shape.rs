@@ -61,6 +61,8 @@ pub struct Shape {
     /// At the start, and never fewer.
     pub ledgers: usize,
     pub changes_members: bool,
+    /// Whether the operator sets limits, and batches that break them are approved.
+    pub has_limits: bool,
     /// Whether ledger nodes have workers, or may be given them.
     pub has_workers: bool,
     /// For each ledger node at the start. 1 is unsplit.
@@ -115,6 +117,7 @@ impl Shape {
             auditors: pick(&[2, 2, 3]) as usize,
             keepers: 0,
             changes_members: false,
+            has_limits: false,
             has_workers: false,
             ledger_ranges: 1,
             prover_ranges: 1,
@@ -144,6 +147,7 @@ impl Shape {
         let shape = if mode.members { shape.with_changing_members() } else { shape };
         let shape =
             if mode.spans { Self { keepers: random.random_range(0..=3), ..shape } } else { shape };
+        let shape = Self { has_limits: mode.limits, ..shape };
         if mode.history || mode.spans { shape.with_long_history(random) } else { shape }
     }
 
@@ -349,6 +353,9 @@ pub struct Mode {
     /// The same with short spans and tiny parts, so that every size of block is made, and with up to three keepers
     #[arg(long)]
     pub spans: bool,
+    /// Have the operator change the limits on batches, and the approver give and withdraw approvals
+    #[arg(long)]
+    pub limits: bool,
 }
 
 impl Mode {
@@ -359,6 +366,7 @@ impl Mode {
             ("--members", self.members),
             ("--history", self.history),
             ("--spans", self.spans),
+            ("--limits", self.limits),
         ];
         flags.into_iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag.to_owned())
     }

@@ -124,6 +124,10 @@ impl Writer<'_> {
                 Stop::Rejected { reason, .. } if reason.contains("overdraft") => {
                     self.add(id, after, draw_batch(&mut random))?;
                 }
+                Stop::Rejected { reason, .. } if reason.contains("limit:") => {
+                    let within_every_limit = random.random_range(1..1 << 58);
+                    self.add(id, after, books::credit(within_every_limit))?;
+                }
                 Stop::Rejected { file, reason } if reason.contains("different rows") => {
                     fs::remove_file(format!("{SPOOL}/{file}"))?;
                     fs::remove_file(format!("{SPOOL}/{file}.sha256"))?;

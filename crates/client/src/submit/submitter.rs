@@ -11,7 +11,7 @@ use rootbook_rpc::{CallError, Route, StatusCode, Transport};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::api::{KeyChange, MaxRows, Position, StopNotice};
+use super::api::{Bounds, KeyChange, MaxRows, Position, StopNotice};
 use super::attempts::Submit;
 use super::frames::SubmitName;
 use super::leader::{Leader, LeaderFinder, NO_ID};
@@ -193,6 +193,12 @@ impl Submitter {
     /// The most rows that the ledger takes in a batch, unless no leader says in time.
     pub async fn max_rows(&self) -> Option<u32> {
         Some(self.leader().await.ok()?.ticket.max_rows)
+    }
+
+    /// The same, and whether there are limits.
+    pub async fn bounds(&self) -> Option<Bounds> {
+        let ticket = self.leader().await.ok()?.ticket;
+        Some(Bounds { max_rows: ticket.max_rows, has_limits: ticket.has_limits })
     }
 
     /// Has the ledger take at least that many rows in a batch, and gives its limit. It is safe to call

@@ -8,6 +8,7 @@ use rootbook_protocol::Total;
 
 use super::event::Event;
 use super::item::{Item, Source};
+use super::period::PERIOD_MS;
 
 /// The first item that breaks the limit by itself. An unlisted asset's is the first to name it.
 pub(super) fn culprit(items: &[Item], reason: Reason) -> Option<usize> {
@@ -42,9 +43,10 @@ pub(super) fn culprit(items: &[Item], reason: Reason) -> Option<usize> {
     found.map(|(at, _)| at)
 }
 
-/// How many items would have made one batch, had they been taken as they came. A backlog has more.
-pub(super) fn first_period(items: &[Item], period_ms: i64) -> usize {
-    let end_ms = items.first().map_or(0, |first| first.record.time_ms.saturating_add(period_ms));
+/// How many items lie within a period of the first. That follows from the topic alone, while what a
+/// batch has taken depends on its connector's past.
+pub(super) fn first_period(items: &[Item]) -> usize {
+    let end_ms = items.first().map_or(0, |first| first.record.time_ms.saturating_add(PERIOD_MS));
     let is_later = |item: &Item| item.source == Source::Queue && item.record.time_ms >= end_ms;
     items.iter().skip(1).position(is_later).map_or(items.len(), |at| at + 1)
 }

@@ -18,6 +18,7 @@ mod held;
 mod item;
 mod limited;
 mod merge;
+mod period;
 mod places;
 mod skips;
 mod stop;
@@ -28,7 +29,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use rootbook_exchange::{Flows, Note, Reason, Row, Shortfall};
+use rootbook_exchange::{Bounds, Flows, Note, Reason, Row, Shortfall};
 
 pub use cut::{Cut, PartitionCut};
 use draft::Draft;
@@ -37,6 +38,7 @@ use held::{Held, Holds};
 use item::{Fate, Item, Source};
 use merge::Queue;
 pub use merge::Record;
+use period::Period;
 pub use places::{Offsets, Place, Places};
 pub use skips::{Skip, Skips};
 pub use stop::Stop;
@@ -100,6 +102,7 @@ pub struct Cutter {
     /// Events that the last cut holds, and that `--skip` names.
     skipped_holds: BTreeSet<Place>,
     draft: Draft,
+    period: Period,
     /// How many batches have been saved since held events were last tried together.
     untried_batches: u64,
     /// Whether any event has come since then.
@@ -118,6 +121,7 @@ impl Cutter {
             holds: Holds::new(),
             skipped_holds: BTreeSet::new(),
             draft: Draft::default(),
+            period: Period::default(),
             untried_batches: 0,
             has_news: true,
             goes_alone: None,
@@ -225,7 +229,8 @@ impl Cutter {
     }
 
     /// Adds the events that are ready to the batch, and hands over their rows.
-    pub fn take(&mut self, most_rows: usize, mut send: impl FnMut(Row)) -> Result<Room, Stop> {
+    pub fn take(&mut self, bounds: Bounds, mut send: impl FnMut(Row)) -> Result<Room, Stop> {
+        let most_rows = bounds.max_rows as usize;
         if self.queues.iter().zip(&self.cut.partitions).any(|(queue, cut)| queue.read_to < cut.to) {
             return Ok(Room::Left);
         }
@@ -247,6 +252,9 @@ impl Cutter {
                 || self.draft.repeat_runs >= MOST_REPEAT_RUNS
                 || self.draft.items.len() >= QUEUED_WEIGHT;
             if is_full && !is_first {
+                return Ok(Room::Full);
+            }
+            if bounds.has_limits && !self.period.admits(place.partition, record.time_ms) {
                 return Ok(Room::Full);
             }
             sent.into_iter().flat_map(Event::rows).for_each(&mut send);
@@ -415,7 +423,7 @@ impl Cutter {
                 return Limited::Narrowed;
             }
             Some(at) => at,
-            None => limited::first_period(items, PERIOD.as_millis() as i64),
+            None => limited::first_period(items),
         };
         if kept == count {
             return Limited::Awaits { event: culprit.map(|at| items[at].skip()) };
@@ -426,6 +434,7 @@ impl Cutter {
 
     /// Takes all but the first `kept` items out of the closed batch.
     fn give_back(&mut self, kept: usize) {
+        self.period = Period::default();
         for Item { place, record, source, .. } in self.draft.items.drain(kept..).rev() {
             if source == Source::Queue {
                 self.queues[place.partition].put_back(record);
@@ -460,6 +469,7 @@ impl Cutter {
             held.batches += u64::from(room == Room::Left);
         }
         self.untried_batches += 1;
+        self.period = self.period.next();
         self.go_on_from(cut).expect("no queued record is below the cut that was made from them");
         summary
     }

@@ -1,35 +1,75 @@
-//! The approver's call, which lets one batch pass the limits.
+//! The approver's call, which lets one batch pass the limits, or takes that back.
 
 use std::time::Duration;
 
 use rootbook_archive::{Document, History};
-use rootbook_protocol::{Digest, PublicKey, sha256};
+use rootbook_protocol::{BatchId, Digest, PublicKey, sha256};
 use rootbook_rpc::{Caller, Refusal, Response, StatusCode, reply};
 use rootbook_submit::api::{Approval, KeptApproval};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use crate::leader::term::deposed;
 use crate::node::Node;
 use crate::rules::record::Record;
+use crate::rules::state::State;
 
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
 
-/// It is stored before it is logged, so no approval takes effect that is not kept. It is safe to repeat.
-pub async fn approve(
+/// Takes calls in turn, so that an approval which waits for the store cannot undo a later withdrawal.
+#[derive(Default)]
+pub struct Approving(Mutex<()>);
+
+impl Approving {
+    /// Answers with the ids that then have an approval. It is safe to repeat.
+    ///
+    /// An approval is stored before it is logged, and a withdrawal after. So the store never shows
+    /// less than may pass, and a withdrawal works while the store is away.
+    pub async fn answer(
+        &self,
+        node: &Node,
+        history: &History,
+        caller: &Caller,
+        approval: Approval,
+    ) -> Result<Response, Refusal> {
+        let _turn = self.0.lock().await;
+        let (leader, view) = node.require_leader()?;
+        require_unsaved(approval.id, &view.state)?;
+        let keep = || keep(node, history, caller, approval, &view.state);
+        if approval.rows.is_some() {
+            keep().await.map_err(Refusal::unavailable)?;
+        }
+        leader.decide(Record::Approve(approval)).await?.ok_or_else(deposed)?;
+        let state = &node.catch_up().await?.state;
+        if approval.rows.is_none() {
+            // Its batch may have been ahead of it in the log.
+            require_unsaved(approval.id, state)?;
+            let unkept = |why| Refusal::unavailable(format!("it is withdrawn, but {why}"));
+            keep().await.map_err(unkept)?;
+        }
+        Ok(reply::json(&state.approvals.ids()))
+    }
+}
+
+fn require_unsaved(id: BatchId, State { last_id, .. }: &State) -> Result<(), Refusal> {
+    if id > *last_id {
+        return Ok(());
+    }
+    let cause = format!("it is too late for id {id}: the last saved id is {last_id}");
+    Err(Refusal::new(StatusCode::CONFLICT, cause))
+}
+
+async fn keep(
     node: &Node,
     history: &History,
     caller: &Caller,
-    approval @ Approval { id, rows }: Approval,
-) -> Result<Response, Refusal> {
-    let (leader, view) = node.require_leader()?;
-    if id <= view.state.last_id {
-        let cause =
-            format!("id {id} can no longer be saved: the last saved id is {}", view.state.last_id);
-        return Err(Refusal::new(StatusCode::CONFLICT, cause));
-    }
+    Approval { id, rows }: Approval,
+    state: &State,
+) -> Result<(), String> {
+    let mark = |rows: Digest| sha256(&[b"rootbook approval mark", &node.keys.secret.0, &rows.0]);
     let kept = KeptApproval {
         id,
-        mark: Digest(sha256(&[b"rootbook approval mark", &node.keys.secret.0, &rows.0])),
+        mark: rows.map(mark).map(Digest),
         time_ms: node.host.clock.unix_ms(),
         by: caller.name.clone(),
         key: PublicKey(caller.key),
@@ -37,11 +77,10 @@ pub async fn approve(
     let bytes = serde_json::to_vec(&kept).expect("it has no maps");
     let keeping = async {
         let store = &history.current().await?.store;
-        store.put_document(Document::Approval, view.state.batch, bytes.into()).await
+        store.put_document(Document::Approval, state.batch, bytes.into()).await
     };
-    let unkept = |why: String| Refusal::unavailable(format!("the store has not kept it: {why}"));
+    let unkept = |why: String| format!("the store has not kept it: {why}");
     let stored =
         timeout(STORE_PATIENCE, keeping).await.map_err(|_| unkept("it is silent".into()))?;
-    stored.map_err(|error| unkept(error.to_string()))?;
-    leader.decide(Record::Approve(approval)).await?.map(|_| reply::json(&kept)).ok_or_else(deposed)
+    stored.map(drop).map_err(|error| unkept(error.to_string()))
 }

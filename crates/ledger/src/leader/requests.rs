@@ -52,6 +52,7 @@ pub async fn ticket(
         ticket: view.state.ticket.0,
         term: leader.term.0,
         max_rows: view.state.max_rows,
+        has_limits: !view.state.rules.limits.is_empty(),
         fenced_ms_ago: asked.map(|index| ages.age(index).least.as_millis() as u64),
         fence_may_be_older: asked
             .is_some_and(|index| fences.is_floor(index) || !ages.age(index).is_first_hand),

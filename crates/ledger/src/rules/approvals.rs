@@ -1,5 +1,7 @@
 //! The batches that may pass the limits.
 
+use std::collections::BTreeSet;
+
 use rootbook_protocol::BatchId;
 use rootbook_submit::api::Approval;
 use rootbook_submit::{Kind, RowsChunk, approval_digest};
@@ -17,7 +19,15 @@ impl Approvals {
         self.0.is_empty()
     }
 
-    pub fn add(&mut self, approval: Approval) {
+    pub fn ids(&self) -> BTreeSet<BatchId> {
+        self.0.iter().map(|approval| approval.id).collect()
+    }
+
+    /// Adds an approval, or carries out a withdrawal.
+    pub fn apply(&mut self, approval: Approval) {
+        if approval.rows.is_none() {
+            return self.0.retain(|earlier| earlier.id != approval.id);
+        }
         self.0.retain(|earlier| *earlier != approval);
         self.0.push(approval);
         self.0.drain(..self.0.len().saturating_sub(MAX_APPROVALS));
@@ -35,6 +45,6 @@ impl Approvals {
         let mut scratch = vec![Vec::new(); chunks.len()];
         let read = chunks.iter().zip(&mut scratch).map(|(chunk, it)| chunk.read(kind, it));
         let rows = read.flat_map(|rows| rows.expect("the tree has taken these rows")).collect();
-        self.0.contains(&Approval { id, rows: approval_digest(kind, rows) })
+        self.0.contains(&Approval { id, rows: Some(approval_digest(kind, rows)) })
     }
 }

@@ -381,7 +381,10 @@ fn anchored(previous: Link, &Seal { position, result, .. }: &Seal, command: &Com
         Command::Fence { id } => (sha256(&[b"f", &id.to_be_bytes()]), 0),
         Command::ChangeKey { key } => (sha256(&[b"k", &key.0]), 0),
         Command::RaiseMaxRows { rows } => (sha256(&[b"r", &rows.to_be_bytes()]), 0),
-        Command::Approve(it) => (sha256(&[b"a", &it.id.to_be_bytes(), &it.rows.0]), 0),
+        Command::Approve(it) => {
+            let rows = it.rows.as_ref().map_or(&[][..], |digest| &digest.0);
+            (sha256(&[b"a", &it.id.to_be_bytes(), rows]), 0)
+        }
         Command::Rules(rules) => {
             (sha256(&[b"c", &rules.record.unwrap_or_default().to_be_bytes()]), 0)
         }

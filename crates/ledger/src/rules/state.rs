@@ -92,7 +92,7 @@ impl State {
             CommandResult::MaxRows { rows } => next.max_rows = rows,
             CommandResult::Approved => {
                 if let Command::Approve(approval) = command {
-                    next.approvals.add(*approval);
+                    next.approvals.apply(*approval);
                 }
             }
             CommandResult::Rules => {

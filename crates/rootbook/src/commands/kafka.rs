@@ -121,7 +121,8 @@ fn ways_on(cluster: &Path, id: u64, reason: Reason, event: Option<Skip>, rows: &
     };
     let approving = match write() {
         Ok(file) => {
-            format!("Its rows are in {0}, for `rootbook approve {0} --id {id}`", file.display())
+            let (cluster, file) = (cluster.display(), file.display());
+            format!("Its rows are in {file}, for `rootbook approve -c {cluster} {file} --id {id}`")
         }
         Err(error) => format!("Its rows cannot be written for that: {error:#}"),
     };

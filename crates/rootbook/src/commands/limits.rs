@@ -33,7 +33,7 @@ pub struct Limits {
     /// Put these in place of all the present limits; - for standard input
     #[arg(long, value_name = "FILE")]
     set: Option<PathBuf>,
-    /// List every approval instead, from the store
+    /// List every approval and withdrawal instead, from the store
     #[arg(long, conflicts_with = "set")]
     approvals: bool,
 }
@@ -91,8 +91,9 @@ fn in_csv(limits: &BatchLimits) -> String {
     LIMITS_COLUMNS.join(",") + &String::from_iter(rows(limits).map(line))
 }
 
-fn describe(KeptApproval { id, time_ms, by, key, .. }: &KeptApproval) -> String {
-    format!("id {id}, at {}, by {by} with the key {key}", time(*time_ms))
+fn describe(KeptApproval { id, mark, time_ms, by, key }: &KeptApproval) -> String {
+    let done = if mark.is_some() { "approved" } else { "withdrawn" };
+    format!("id {id}, {done} at {}, by {by} with the key {key}", time(*time_ms))
 }
 
 #[derive(Args)]
@@ -100,10 +101,14 @@ pub struct Approve {
     #[command(flatten)]
     cluster: ClusterFlag,
     /// The batch's rows, in any order, as CSV or JSON Lines; - for standard input
-    file: PathBuf,
+    #[arg(required_unless_present = "withdraw")]
+    file: Option<PathBuf>,
     /// The id that it will be submitted under
     #[arg(long, value_name = "N")]
     id: BatchId,
+    /// Take back every approval of that id instead, unless its batch is saved
+    #[arg(long, conflicts_with = "file")]
+    withdraw: bool,
     #[command(flatten)]
     notation: NotationFlag,
 }
@@ -111,16 +116,26 @@ pub struct Approve {
 impl Approve {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let approver = Approver::open(&self.cluster.path)?;
-        let batch = read_batch(self.notation.open(&self.file)?, MAX_ROWS);
-        let rows = batch.map_err(|error| in_file(error.into(), &self.file))?.rows;
+        let Some(file) = &self.file else { return withdraw(&approver, self.id, output).await };
+        let batch = read_batch(self.notation.open(file)?, MAX_ROWS);
+        let rows = batch.map_err(|error| in_file(error.into(), file))?.rows;
         let digest = approval_digest(rows.kind(), rows.read()?);
-        approver.approve(Approval { id: self.id, rows: digest }).await?;
+        let approved = approver.approve(Approval { id: self.id, rows: Some(digest) }).await?;
         let text = format!(
             "approved: id {} may pass the limits with just that file's {}. Submit it again, unless a \
              spool or a connector is waiting to.",
             self.id,
             counted(rows.count().into(), "row", "rows")
         );
-        output.print(json!({ "id": self.id, "rows": rows.count() }), text)
+        output.print(json!({ "id": self.id, "rows": rows.count(), "approved": approved }), text)
     }
+}
+
+/// It names the other ids, so that a mistyped one shows.
+async fn withdraw(approver: &Approver, id: BatchId, output: Output) -> Result<ExitCode> {
+    let approved = approver.approve(Approval { id, rows: None }).await?;
+    let others = Vec::from_iter(approved.iter().map(BatchId::to_string));
+    let others = if others.is_empty() { "none".into() } else { others.join(", ") };
+    let text = format!("withdrawn: id {id} has no approval. Ids that still have one: {others}.");
+    output.print(json!({ "id": id, "approved": approved }), text)
 }

@@ -114,19 +114,71 @@ fn a_batch_that_is_dropped_from_a_spool_takes_its_flows_along() {
     shell.run("spool drain -c c spool").succeeds();
 }
 
-#[test]
-fn where_a_looser_limit_takes_two_people_so_does_a_new_key_for_the_approver() {
-    let mut shell = Shell::with_cluster(&format!("{NO_FOLLOWERS} --ledgers 1"));
-    let _up = shell.up();
-    set_limits(&shell, "*,10,,,no");
+/// Makes `ann` the one who gives commands.
+fn need_two_people(shell: &mut Shell) {
     for name in ["ann", "bo"] {
         let key = shell.run(&format!("control keygen {name} --json")).json(0)["key"].clone();
         let key = key.as_str().unwrap();
         shell.run(&format!("control signers -c c --add {name}={key}")).succeeds();
     }
     shell.run("control signers -c c --need 2").succeeds();
-
     shell.set_variables(vec![("ROOTBOOK_SIGNER".into(), "ann".into())]);
+}
+
+/// She was told only that the limits change.
+#[test]
+fn the_second_person_is_shown_each_limit_with_its_old_and_new_value() {
+    let mut shell = Shell::with_cluster(&format!("{NO_FOLLOWERS} --ledgers 1"));
+    let _up = shell.up();
+    set_limits(&shell, "BTC,500,7,,yes\nETH,1,2\nSAME,3");
+    let log = shell.run("control log -c c").succeeds();
+    for words in ["most_in of BTC from unlimited to 500", "rejects batches in every other asset"] {
+        assert!(log.contains(words), "{log}");
+    }
+    need_two_people(&mut shell);
+    let looser = "asset,most_in,most_out,balanced\nBTC,620000,7,no\nSAME,3,,no\n*,1,,no\n";
+    shell.pipe(looser, "limits -c c --set -").fails_with("takes a second person");
+    let proposal = shell.list("c").into_iter().find(|file| file.starts_with("proposal")).unwrap();
+    let shown = shell.run(&format!("control sign -c c c/{proposal} --show --json")).json(0);
+    let expected = [
+        "changes the limits on batches",
+        "changes most_in of BTC from 500 to 620000",
+        "changes balanced of BTC from yes to no",
+        "changes most_out of ETH from 2 to unlimited",
+        "allows batches in every other asset, with most_in 1, most_out unlimited, most_owed \
+         unlimited, balanced no",
+    ];
+    assert_eq!(shown["what"], json!(expected));
+}
+
+#[test]
+fn a_withdrawal_ends_the_approvals_of_its_id_alone_and_outlasts_a_restart() {
+    let shell = Shell::with_cluster(&format!("{NO_FOLLOWERS} --ledgers 1"));
+    let node = shell.start("node c/ledger-1");
+    set_limits(&shell, "*,10");
+    for (id, rows) in [(1, "kim,BTC,11"), (1, "kim,BTC,12"), (2, "kim,BTC,13")] {
+        approve(&shell, id, rows);
+    }
+    assert_eq!(shell.run("approve -c c --id 1 --withdraw --json").json(0)["approved"], json!([2]));
+    node.stop(Signal::KILL);
+    let _node = shell.start("node c/ledger-1");
+    expect_rejected(&shell, 1, "kim,BTC,11", "", "limit");
+    expect_rejected(&shell, 1, "kim,BTC,12", "", "limit");
+    approve(&shell, 1, "kim,BTC,11");
+    expect_saved(&shell, 1, "kim,BTC,11", "");
+    expect_saved(&shell, 2, "kim,BTC,13", "");
+    shell.run("approve -c c --id 2 --withdraw").fails_with("too late for id 2");
+    let kept = shell.run("limits -c c --approvals").succeeds();
+    let withdrawals = Vec::from_iter(kept.lines().map(|line| line.contains("withdrawn")));
+    assert_eq!(withdrawals, [false, false, false, true, false], "{kept}");
+}
+
+#[test]
+fn where_a_looser_limit_takes_two_people_so_does_a_new_key_for_the_approver() {
+    let mut shell = Shell::with_cluster(&format!("{NO_FOLLOWERS} --ledgers 1"));
+    let _up = shell.up();
+    set_limits(&shell, "*,10,,,no");
+    need_two_people(&mut shell);
     shell.run("certificates add -c c approver").fails_with("takes a second person");
     let proposal = shell.list("c").into_iter().find(|file| file.starts_with("proposal")).unwrap();
     shell.set_variables(vec![("ROOTBOOK_SIGNER".into(), "bo".into())]);

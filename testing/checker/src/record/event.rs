@@ -3,7 +3,7 @@
 use rootbook_workload::{Books, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::submit::{Abandoned, Garbled, Hex, Question, Span, Submit, Time};
+use super::submit::{Abandoned, Approval, Garbled, Hex, Limit, Question, Span, Submit, Time};
 use crate::findings::Rule;
 use crate::spec::{Hash, Position};
 
@@ -25,6 +25,8 @@ pub enum Event {
     Question(Question),
     Garbled(Garbled),
     Abandoned(Abandoned),
+    Limit(Limit),
+    Approval(Approval),
 
     Header(SeenHeader),
     Cosignature(SeenCosignature),

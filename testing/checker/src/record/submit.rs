@@ -211,6 +211,24 @@ pub struct Reason {
     pub last_id: Option<u64>,
     pub asset: Option<String>,
     pub amount: Option<String>,
+    pub most: Option<String>,
+}
+
+/// A change of the limits, one at a time. A span that never ends was not confirmed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Limit {
+    pub span: Span,
+    /// For every asset. `None` removes the limits.
+    pub most_in: Option<u64>,
+}
+
+/// A call of the approver's. A span that never ends was not confirmed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Approval {
+    pub span: Span,
+    pub id: u64,
+    /// `None` withdraws the id's approvals.
+    pub rows: Option<Batch>,
 }
 
 /// A batch that was never closed, and what came back.

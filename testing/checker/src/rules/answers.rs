@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_workload::Batch;
 
-use super::polls;
+use super::{limits, polls};
 use crate::facts::Facts;
 use crate::findings::{Findings, Rule};
 use crate::record::{Answer, Fault, NEVER, Question, Reason, Span, Submit, Time, Way};
-use crate::replay::Calls;
-use crate::spec::{Header, decimal};
+use crate::replay::{Calls, Trial};
+use crate::spec::Header;
 
 /// An archive learns that there is room again only when it next tries to write.
 const ROOM_NOTICED_US: Time = 10_000_000;
@@ -187,15 +187,14 @@ impl Id<'_> {
         self.check_plausible(reason)?;
         match reason.code.as_str() {
             "overdraft" => {
-                ensure!(self.overdraws(submit, reason.row), "that row does not overdraw")
+                let overdraws =
+                    |it: &Trial| reason.row.is_some_and(|row| *it == Trial::Overdraws { row });
+                ensure!(self.some_trial(submit, overdraws), "that row does not overdraw")
             }
             "too_much_in" => {
-                let books = &self.facts.record.setup.books;
-                let Batch { rows, .. } = &*submit.rows.batch(books);
-                let of_asset =
-                    rows.iter().filter(|row| Some(books.asset(row.0)) == reason.asset.as_deref());
-                let added = u128::try_from(of_asset.map(|row| row.1).sum::<i128>()).ok();
-                ensure!(added.map(decimal) == reason.amount, "the batch adds another amount");
+                let adds_that = |trial: &Trial| limits::adds_too_much(trial, reason);
+                ensure!(self.some_trial(submit, adds_that), "the batch adds another amount");
+                limits::check_rejection(self.facts.record, submit, reason)?;
             }
             "not_after" | "after_rejected" => {
                 ensure!(submit.after.is_some() && reason.after == submit.after, "another `after`");
@@ -215,7 +214,8 @@ impl Id<'_> {
         Ok(())
     }
 
-    fn overdraws(&self, submit: &Submit, row: Option<usize>) -> bool {
+    /// Whether it does that to the books as of a batch that it may have followed.
+    fn some_trial(&self, submit: &Submit, fits: impl Fn(&Trial) -> bool) -> bool {
         let Facts { chain, replayed, .. } = self.facts;
         // Without `after`, it follows a batch that was the newest at some time during it.
         let was_newest = |batch: u64| {
@@ -224,11 +224,11 @@ impl Id<'_> {
                 && applied.is_none_or(|it| it.span.began <= submit.span.ended)
                 && !self.must_have(batch + 1, submit.span, submit.knew)
         };
-        let mut overdrafts = replayed.overdrafts.range((submit.call, 0)..=(submit.call, u64::MAX));
+        let mut trials = replayed.trials.range((submit.call, 0)..=(submit.call, u64::MAX));
         let is_unseen = |after| chain.header_of_id(after).is_none() && chain.may_have_saved(after);
         submit.after.is_some_and(is_unseen)
-            || overdrafts.any(|(&(_, batch), &found)| {
-                row == Some(found) && (submit.after.is_some() || was_newest(batch))
+            || trials.any(|(&(_, batch), trial)| {
+                fits(trial) && (submit.after.is_some() || was_newest(batch))
             })
     }
 

@@ -5,6 +5,7 @@ pub mod answers;
 pub mod archive;
 pub mod commands;
 pub mod history;
+pub mod limits;
 pub mod nodes;
 pub mod outages;
 pub mod polls;

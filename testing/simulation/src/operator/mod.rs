@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::shell::Operator;
 use crate::clock::{CALM, now};
+use crate::limits::{self, RANDOM_MOSTS_IN};
 use crate::notebook::Chore::{self, *};
 use crate::notebook::Tending;
 use crate::process::Process;
@@ -102,6 +103,11 @@ impl Operator<'_> {
         {
             return Tend(self.some_tending());
         }
+        if self.world.shape.has_limits
+            && (self.world.observer.lock().limits.is_empty() || self.random.random_bool(0.2))
+        {
+            return ChangeLimits;
+        }
         let chores = &mut self.world.notebook.lock().chores;
         if chores.is_empty() && !self.world.shape.is_operated {
             chores.extend(CHANGES_OF_MEMBERS);
@@ -122,6 +128,7 @@ impl Operator<'_> {
             Tend(chore) => self.tend(chore).await,
             ChangeSigningKey => self.change_signing_key().await,
             ChangeCertificates => self.change_certificates().await,
+            ChangeLimits => self.change_limits().await,
             AddProver => self.add_prover().await,
             RemoveProver => self.remove_prover().await,
             EnrolAuditor => self.enrol_auditor().await,
@@ -134,6 +141,11 @@ impl Operator<'_> {
             Split => self.split().await,
             RevokeAuditor => self.choose_auditor_to_revoke(),
         }
+    }
+
+    async fn change_limits(&mut self) -> Result<()> {
+        let most_in = *RANDOM_MOSTS_IN.choose(&mut self.random).expect("there is a choice");
+        limits::set(self.world, &self.cluster, most_in).await
     }
 
     async fn back_up_at_last(&mut self) -> Result<()> {

@@ -21,7 +21,7 @@ impl Operator<'_> {
         tokio::select! {
             biased;
             () = watcher.until_needed() => {}
-            _may_fail = join3(self.change_signing_key_once(), keeper.back_up_once(), tender.keep_tending()) => {}
+            _may_fail = join3(self.keep_changing(), keeper.back_up_once(), tender.keep_tending()) => {}
         }
         loop {
             self.replace_anchor_if_due().await?;
@@ -38,6 +38,18 @@ impl Operator<'_> {
     async fn until_needed(&self) {
         while now() < self.world.shape.storm && !self.is_new_anchor_due() {
             sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// Only one kind of change, since a second that waited for the folder's lock would block the one thread.
+    async fn keep_changing(&mut self) -> Result<()> {
+        if !self.world.shape.has_limits {
+            return self.change_signing_key_once().await;
+        }
+        loop {
+            tracing::warn!("CHORE ChangeLimits");
+            let _may_fail = timeout(self.until_interrupted(), self.change_limits()).await;
+            self.pause(200..3000).await;
         }
     }
 

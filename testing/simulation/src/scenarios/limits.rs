@@ -1,13 +1,11 @@
-//! No fault lets a batch past a limit, or loses an approval that was confirmed.
+//! No fault lets a batch past a limit, or loses an approval or a withdrawal that was confirmed.
 
 use anyhow::Result;
-use rootbook_client::submit::api::Approval;
-use rootbook_client::submit::{AssetLimits, BatchLimits, approval_digest};
 use rootbook_control::Approver;
-use rootbook_protocol::{Amount, BatchId};
 use rootbook_rpc::APPROVER;
 
 use crate::books::{self, credit};
+use crate::limits;
 use crate::notebook::Remedies;
 use crate::script::Told::{Rejected, Saved};
 use crate::script::{Scenario, Script};
@@ -19,20 +17,18 @@ pub const ALL: &[Scenario] = &[
     scenario!(limits_outlive_a_restore),
 ];
 
-const MOST_IN: u128 = 30;
+const MOST_IN: u64 = 30;
 
 fn set_limits(s: &mut Script) -> Result<()> {
-    let others = Some(AssetLimits { most_in: Some(Amount(MOST_IN)), ..AssetLimits::default() });
-    let limits = BatchLimits { others, ..BatchLimits::default() };
-    s.command(async move |operator| operator.cluster.set_limits(limits).await)
+    s.command(async move |it| limits::set(it.world, &it.cluster, Some(MOST_IN)).await)
 }
 
-fn approve(s: &mut Script, id: u64, amount: i128) -> Result<()> {
+/// With no amount, it withdraws.
+fn approve(s: &mut Script, id: u64, amount: impl Into<Option<i128>>) -> Result<()> {
+    let rows = amount.into().map(credit);
     s.command(async move |operator| {
-        let rows = books::encode(&operator.world.setup.books, &credit(amount));
-        let approval =
-            Approval { id: BatchId(id), rows: approval_digest(rows.kind(), rows.read()?) };
-        Approver(operator.cluster.transport_of(APPROVER)?).approve(approval).await.map(drop)
+        let approver = Approver(operator.cluster.transport_of(APPROVER)?);
+        limits::approve(operator.world, &approver, id, rows).await
     })
 }
 
@@ -41,6 +37,8 @@ fn limits_and_approvals_outlive_leaders_disks_and_power(s: &mut Script) -> Resul
     let open = s.open_rows(2, credit(99))?;
     set_limits(s)?;
     s.close(open, Rejected("too_much_in"))?;
+    approve(s, 2, 98)?;
+    approve(s, 2, None)?;
     approve(s, 2, 99)?;
     let leader = s.leader()?;
     s.wipe(&leader)?;
@@ -59,7 +57,7 @@ fn split_nodes_hold_the_sum_of_their_workers_to_a_limit(s: &mut Script) -> Resul
     s.submit(1, Saved)?;
     set_limits(s)?;
     let mut spread = books::credit_all();
-    spread.rows.iter_mut().for_each(|row| row.1 = MOST_IN as i128);
+    spread.rows.iter_mut().for_each(|row| row.1 = MOST_IN.into());
     s.submit_rows(2, spread, Rejected("too_much_in"))?;
     s.cut_power("workers")?;
     s.start("workers")?;

@@ -295,7 +295,7 @@ fn an_event_that_breaks_a_limit_waits_alone_through_a_restart_until_it_is_approv
         reason.split('`').rfind(|it: &&str| it.starts_with(start)).unwrap().to_owned()
     };
     let approving = advised(reason, "rootbook approve ").replace("rootbook ", "");
-    shell.run(&format!("{approving} -c c")).succeeds();
+    shell.run(&approving).succeeds();
     let second = rejection(&running);
     drop(running);
     let _running =
@@ -318,6 +318,28 @@ fn a_backlog_whose_sum_breaks_a_limit_is_caught_up_with() {
     }
     let _running = shell.start(&connector(&broker, ""));
     expect_balances(&shell, &[("kim", EVENTS)]);
+}
+
+/// The whole backlog was one batch, whose net change was within the limit.
+#[test]
+fn later_withdrawals_in_a_backlog_do_not_hide_a_deposit_that_is_over_its_limit() {
+    let broker = Broker::real(2);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    set_limits(&shell, "X,500,500");
+    let first_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 - 600_000;
+    for n in 0..49 {
+        let change = if n == 0 { 5000 } else { -100 };
+        let record = Record::new(TOPIC, event(&n.to_string(), &[("kim", change)]));
+        broker.send_record(record.partition(n as i32 % 2).timestamp(first_ms + 5000 * n));
+    }
+    let running = shell.start_with_errors(&connector(&broker, ""));
+    await_words(&running, r#"the batch adds "5000" X"#);
+    let status = shell.run("status -c c --json").json(0);
+    assert_eq!(status["root"], root_with(&shell, &[]));
+    let id = status["id"].as_u64().unwrap() + 1;
+    shell.run(&format!("approve -c c c/exchange/awaiting-approval.jsonl --id {id}")).succeeds();
+    expect_balances(&shell, &[("kim", 200)]);
 }
 
 #[test]
