@@ -88,8 +88,8 @@ pub struct Welcome {
 #[derive(Serialize, Deserialize)]
 pub struct LedgerKeys {
     pub secret: Digest,
-    /// Each one's seed, by its number.
-    pub signing: BTreeMap<usize, Digest>,
+    /// Each one's file, by its number.
+    pub signing: BTreeMap<usize, String>,
 }
 
 impl fmt::Display for Token {

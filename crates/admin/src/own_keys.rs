@@ -4,13 +4,15 @@
 //! server makes never leaves its machine.
 
 use anyhow::{Context, Result, ensure};
-use rootbook_protocol::{Digest, PublicKey, Signature, SigningKey, Trust, sha256};
+use rootbook_client::folder::signer_file;
+use rootbook_protocol::{PublicKey, Signature, Trust, sha256};
 use rootbook_rpc::{Credentials, NodeKey, Roster};
+use rootbook_signer::Signer;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{Config, ISSUED_PUBLIC_CERTIFICATE, Public};
 use crate::files::{self, Readers};
-use crate::folder::{self, Folder, NEXT_KEY, Purpose};
+use crate::folder::{self, Folder, NEXT_KEY};
 use rootbook_client::folder::x509;
 
 /// All else that a signing key signs begins with `RB`, or with another such line.
@@ -140,12 +142,18 @@ impl Certificates {
 #[derive(Serialize, Deserialize)]
 pub struct NextSigningKey {
     number: usize,
-    seed: Digest,
+    /// As its file has it.
+    pem: String,
     endorsements: Vec<Signature>,
 }
 
 fn endorsed(number: usize, key: PublicKey) -> Vec<u8> {
     format!("{NEXT_SIGNING_KEY}{number} {key}").into_bytes()
+}
+
+/// Blocks, if one is in an HSM.
+pub fn endorse(in_force: &[Signer], message: &[u8]) -> Result<Vec<Signature>> {
+    in_force.iter().map(|key| key.sign_blocking(message)).collect()
 }
 
 /// Whether a signing key in force has made one of `signatures` on `message`.
@@ -155,16 +163,15 @@ pub fn is_endorsed(trust: &Trust, message: &[u8], signatures: &[Signature]) -> b
 }
 
 impl NextSigningKey {
-    pub fn new(number: usize, key: &SigningKey, in_force: &[SigningKey]) -> Self {
-        let message = endorsed(number, key.public());
-        let endorsements = in_force.iter().map(|old| old.sign(&message)).collect();
-        Self { number, seed: Digest(key.seed()), endorsements }
+    pub fn new(number: usize, key: &Signer, in_force: &[Signer]) -> Result<Self> {
+        let endorsements = endorse(in_force, &endorsed(number, key.public()))?;
+        Ok(Self { number, pem: signer_file::encode(key), endorsements })
     }
 
     /// It is safe to repeat.
     pub fn install(&self, folder: &Folder) -> Result<()> {
-        let key = SigningKey::from_seed(self.seed.0);
-        if let Some(held) = folder.keys(Purpose::Signing)?.get(&self.number) {
+        let key = signer_file::decode(&self.pem)?;
+        if let Some(held) = folder.signers()?.get(&self.number) {
             ensure!(held.public() == key.public(), "it has another signing key {}", self.number);
             return Ok(());
         }

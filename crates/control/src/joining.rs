@@ -9,8 +9,9 @@ use rootbook_admin::config::Config;
 use rootbook_admin::invitation::{InvitedServer, LedgerKeys, Redemption, Token, Welcome};
 use rootbook_admin::own_keys::write_public_port;
 use rootbook_client::folder::Platform;
+use rootbook_client::folder::signer_file;
 use rootbook_io::Retry;
-use rootbook_protocol::{Digest, Secret, SigningKey};
+use rootbook_protocol::{Digest, Secret};
 use rootbook_rpc::{Credentials, NodeKey, Role, Roster, Route, StatusCode, Transport};
 
 use crate::files::{self, DraftFolder, Readers};
@@ -56,8 +57,8 @@ pub async fn join(platform: Arc<dyn Platform>, path: &Path, token: &Token) -> Re
     match ledger_keys {
         Some(LedgerKeys { secret, signing }) => {
             folder.write_secret(&Secret(secret.0), folder.trust()?.ledger)?;
-            for (number, seed) in signing {
-                folder.write_signing_key(number, &SigningKey::from_seed(seed.0))?;
+            for (number, pem) in signing {
+                folder.write_signing_key(number, &signer_file::decode(&pem)?)?;
             }
         }
         None => files::make_private_folder(&folder.data())?,

@@ -31,6 +31,7 @@ pub use history::Change;
 pub use joining::join;
 pub use keys::certificates::Rotated;
 pub use keys::earlier_trust::earlier_trust_in;
+pub use keys::key_place::KeyPlace;
 pub use keys::signing::{Handover, NextKey, Retired};
 pub use limits::Approver;
 pub use max_rows::{Raised, Raising, copy_stored_limit};

@@ -139,7 +139,10 @@ impl Control {
         // Members that have no record yet hold the first against their own trust files.
         if newest.as_ref().is_none_or(|it| signed.new_ledger_key(&it.record().trust).is_some()) {
             for key in self.signing_keys().unwrap_or_default().values().rev().take(3) {
-                signed = signed.signed_by(key);
+                // An HSM may have destroyed an old one.
+                if let Ok(signature) = key.sign_blocking(&signed.message()) {
+                    signed = signed.with_signature(key.public(), signature);
+                }
             }
         }
         self.signed_by_own_key(signed)

@@ -173,7 +173,7 @@ impl Routes {
             }
             Route::Clock => Ok(reply::json(&node.host.clock.unix_ms())),
             Route::Blinder => serve_blinder(node, first, second),
-            Route::Mandate => delegates::mandate(node, &caller, &request),
+            Route::Mandate => delegates::mandate(node, &caller, request).await,
             Route::Credentials => delegates::credentials(node, request).await,
             Route::LinkKeys => Ok(crate::tokens::day_keys(node)),
             Route::Token => crate::tokens::for_assets(node, request).await,

@@ -262,6 +262,7 @@ async fn commit_until_halted(
         never = slow_archive::watch(&node) => match never {},
         never = rollback::rollback_check(&node, &store) => match never {},
         never = node.clocks.watch() => match never {},
+        never = node.keys.watch() => match never {},
         never = fence_dating::copy_dates(&node) => match never {},
         never = batch_rules::follow(&node) => match never {},
         never = node.history.mend() => match never {},

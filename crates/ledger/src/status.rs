@@ -133,6 +133,9 @@ pub fn status(node: &Node) -> Status {
         {
             (State::Stale, Some(LACKS_SIGNING_KEY.into()))
         }
+        State::Ready if let Some(cause) = node.trouble_with_signing() => {
+            (State::Stale, Some(format!("it cannot sign: {cause}")))
+        }
         State::Ready if leader && detail.is_none() => {
             (state, node.anchor.lack_in_note().map(String::from))
         }
@@ -173,7 +176,7 @@ pub fn status(node: &Node) -> Status {
         stored_earlier: store.presumed,
         queue_lacks_inodes: store.lacks_inodes,
         store_trouble: store.hindrance(),
-        signing_keys: node.keys.public(),
+        signing_keys: node.keys.usable(),
         witnessed,
         doubted_term: node.witnesses.doubted_term(),
         awaited: node.witnesses.awaited().0,

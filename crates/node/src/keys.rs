@@ -8,8 +8,8 @@ use bytes::Bytes;
 use rootbook_admin::invitation::{LedgerKeys, Pass, Redemption, Welcome};
 use rootbook_admin::own_keys::{Certificates, NextKeys, NextSigningKey, is_endorsed};
 use rootbook_admin::store::AnchoredRecords;
-use rootbook_client::folder::Platform;
 use rootbook_client::folder::polling::on_change_of;
+use rootbook_client::folder::{Platform, signer_file};
 use rootbook_ledger::Keys;
 use rootbook_protocol::Digest;
 use rootbook_rpc::{Refusal, Response, Role, Route, StatusCode, Transport, reply};
@@ -55,7 +55,7 @@ impl KeyKeeper {
 
     fn load_signing_keys(&self) -> Result<()> {
         let Some((keys, ..)) = &self.ledger else { return Ok(()) };
-        let on_disk = self.folder.keys(Purpose::Signing)?;
+        let on_disk = self.folder.signers()?;
         let mut added = keys.added.lock();
         for key in on_disk.into_values() {
             if keys.signing.iter().chain(added.iter()).all(|held| held.public() != key.public()) {
@@ -72,7 +72,13 @@ impl KeyKeeper {
         }
         let own = self.clone();
         let changed = self.platform.blocking(move || own.change(route, &body)).await;
-        changed.map_err(Refusal::unavailable)?
+        let answer = changed.map_err(Refusal::unavailable)??;
+        if let Some((keys, ..)) = self.ledger.as_ref().filter(|_| route == Route::NextSigningKey)
+            && let Some(cause) = keys.try_out().await
+        {
+            return Err(conflict(cause));
+        }
+        Ok(answer)
     }
 
     fn change(&self, route: Route, body: &[u8]) -> Result<Response, Refusal> {
@@ -117,14 +123,14 @@ impl KeyKeeper {
         let mut ledger_keys = None;
         if member.role == Role::Ledger {
             let folder = self.folder.clone();
-            let read = self
-                .platform
-                .blocking(move || anyhow::Ok((folder.trust()?, folder.keys(Purpose::Signing)?)));
+            let read =
+                self.platform.blocking(move || anyhow::Ok((folder.trust()?, folder.signers()?)));
             let (trust, signing) = read.await.flatten().map_err(unavailable)?;
             if !is_endorsed(&trust, &Pass::to_endorse(&key), &pass.endorsements) {
                 return Err(Refusal::gone("no signing key in force has signed for the token"));
             }
-            let signing = signing.into_iter().map(|(number, key)| (number, Digest(key.seed())));
+            let signing =
+                signing.into_iter().map(|(number, key)| (number, signer_file::encode(&key)));
             ledger_keys =
                 Some(LedgerKeys { secret: Digest(keys.secret.0), signing: signing.collect() });
         }

@@ -39,7 +39,8 @@ impl Certificate {
         self.account == *account && self.proof_key == Digest::of(&proof_key.0)
     }
 
-    fn message(&self) -> Vec<u8> {
+    /// What is signed.
+    pub fn message(&self) -> Vec<u8> {
         let mut out = preamble(CERTIFICATE_KIND).to_vec();
         out.extend(self.ledger.0);
         out.extend(self.proof_key.0);
@@ -77,15 +78,21 @@ pub struct Credential {
 
 impl Credential {
     pub fn issue(ledger: LedgerId, secret: &Secret, account: Account, key: &SigningKey) -> Self {
+        let mut credential = Self::unsigned(ledger, secret, account, key.public().id());
+        credential.certificate.signature = key.sign(&credential.certificate.message());
+        credential
+    }
+
+    /// For a key that signs elsewhere.
+    pub fn unsigned(ledger: LedgerId, secret: &Secret, account: Account, key_id: KeyId) -> Self {
         let proof_key = secret.proof_key(&account);
-        let mut certificate = Certificate {
+        let certificate = Certificate {
             ledger,
             proof_key: Digest::of(&proof_key.0),
-            key_id: key.public().id(),
+            key_id,
             account,
             signature: Signature::ZERO,
         };
-        certificate.signature = key.sign(&certificate.message());
         Self { proof_key, certificate }
     }
 

@@ -30,9 +30,18 @@ impl Mandate {
         last_batch: BatchNumber,
         key: &SigningKey,
     ) -> Self {
-        let key_id = key.public().id();
-        let unsigned = Self { ledger, delegate, last_batch, key_id, signature: Signature::ZERO };
+        let unsigned = Self::unsigned(ledger, delegate, last_batch, key.public().id());
         Self { signature: key.sign(&unsigned.message()), ..unsigned }
+    }
+
+    /// For a key that signs elsewhere.
+    pub fn unsigned(
+        ledger: LedgerId,
+        delegate: PublicKey,
+        last_batch: BatchNumber,
+        key_id: KeyId,
+    ) -> Self {
+        Self { ledger, delegate, last_batch, key_id, signature: Signature::ZERO }
     }
 
     fn covers(&self, signer: PublicKey, closing: BatchNumber, keyring: &Keyring) -> bool {
@@ -42,7 +51,8 @@ impl Mandate {
             && keyring.has_certified(self.key_id, &self.message(), &self.signature)
     }
 
-    fn message(&self) -> Vec<u8> {
+    /// What is signed.
+    pub fn message(&self) -> Vec<u8> {
         let mut out = preamble(MANDATE_KIND).to_vec();
         out.extend(self.ledger.0);
         out.extend(self.delegate.0);

@@ -21,9 +21,10 @@ use rootbook_feed::CosignatureStore;
 use rootbook_io::{Disk, ReadOnlyDisk, inherit_owner, reached};
 use rootbook_ledger::{Inherited, Reach, Slot, Survivors};
 use rootbook_migrate::{give_back_lost_pins, mark_moved};
-use rootbook_protocol::{Header, SigningKey};
+use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
+use rootbook_signer::Signer;
 
 use crate::Recovery;
 use crate::chain::Chain;
@@ -208,8 +209,7 @@ impl NewLedger<'_> {
         let voters = Vec::from_iter(voters.map(|member| member.name.clone()));
         let edition = cluster.folder(EXCHANGE).signed_roster()?.number;
         let Start { marker, reach, .. } = &start;
-        let signing_keys =
-            &Vec::from_iter(cluster.signing_keys()?.values().map(SigningKey::public));
+        let signing_keys = &Vec::from_iter(cluster.signing_keys()?.values().map(Signer::public));
         let record = cluster.records().newest()?;
         let inherited = Inherited {
             record: record.as_ref(),

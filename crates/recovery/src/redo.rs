@@ -11,10 +11,9 @@ use rootbook_admin::segments::readers;
 use rootbook_client::submit::Rows;
 use rootbook_feed::FeedClient;
 use rootbook_ledger::{LostRows, Redoing, Redone, SavedBatch, Sealed};
-use rootbook_protocol::{
-    BatchId, Header, KeyId, PublicKey, Secret, SignedHeader, SigningKey, SliceRange,
-};
+use rootbook_protocol::{BatchId, Header, KeyId, PublicKey, Secret, SignedHeader, SliceRange};
 use rootbook_replica::{Replica, SEGMENTS_FOLDER, segment_name};
+use rootbook_signer::Signer;
 
 use crate::Recovery;
 use crate::anchored::AnchoredBatches;
@@ -32,7 +31,7 @@ pub struct Redo<'a> {
     cluster: &'a Recovery,
     chain: &'a mut Chain,
     secret: Secret,
-    keys: BTreeMap<usize, SigningKey>,
+    keys: BTreeMap<usize, Signer>,
     /// The next batches, made ahead.
     ready: VecDeque<Redone>,
 }
@@ -129,13 +128,13 @@ impl<'a> Redo<'a> {
         Some(self.ready.front()?.header(&self.secret, previous.header(), (id, closed_ms), next_key))
     }
 
-    fn key(&self, id: KeyId) -> Result<&SigningKey> {
+    fn key(&self, id: KeyId) -> Result<&Signer> {
         let key = self.keys.values().find(|key| key.public().id() == id);
         key.with_context(|| format!("offline/ lacks the signing key {id}"))
     }
 
     fn sign(&self, header: &Header) -> Result<SignedHeader> {
-        Ok(header.sign(self.key(header.key_id)?))
+        self.key(header.key_id)?.sign_header_blocking(*header)
     }
 
     async fn add(&mut self, signed: SignedHeader) -> Result<()> {

@@ -147,9 +147,20 @@ impl SignedRecord {
     }
 
     #[must_use]
-    pub fn signed_by(mut self, key: &SigningKey) -> Self {
-        self.signatures.retain(|(signer, _)| *signer != key.public());
-        self.signatures.push((key.public(), key.sign(&message(self.digest))));
+    pub fn signed_by(self, key: &SigningKey) -> Self {
+        let signature = key.sign(&self.message());
+        self.with_signature(key.public(), signature)
+    }
+
+    /// What is signed.
+    pub fn message(&self) -> Vec<u8> {
+        message(self.digest)
+    }
+
+    #[must_use]
+    pub fn with_signature(mut self, key: PublicKey, signature: Signature) -> Self {
+        self.signatures.retain(|(signer, _)| *signer != key);
+        self.signatures.push((key, signature));
         self
     }
 

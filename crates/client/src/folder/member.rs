@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use rootbook_protocol::{Digest, LedgerId, Secret, SigningKey, Trust};
 use rootbook_rpc::{Credentials, NodeKey, Roster, Transport};
+use rootbook_signer::Signer;
 
 use super::files::{self, Readers};
 use super::retired_keys::with_retired_keys;
 use super::signed_roster::SignedRoster;
-use super::{Platform, fields, x509};
+use super::{Platform, fields, signer_file, x509};
 
 /// The exchange's own folder.
 pub const EXCHANGE: &str = "exchange";
@@ -241,13 +242,21 @@ impl Folder {
     }
 
     /// Oldest first. There is at least one, but old ones may have been destroyed.
-    pub fn signing_keys(&self) -> Result<Vec<SigningKey>> {
-        let keys = Vec::from_iter(self.keys(Purpose::Signing)?.into_values());
+    pub fn signing_keys(&self) -> Result<Vec<Signer>> {
+        let keys = Vec::from_iter(self.signers()?.into_values());
         ensure!(!keys.is_empty(), "{} is missing", self.file(&Purpose::Signing.file(1)).display());
         Ok(keys)
     }
 
-    /// By their numbers. A folder that is not there has none.
+    /// The signing keys, by their numbers. A folder that is not there has none.
+    pub fn signers(&self) -> Result<BTreeMap<usize, Signer>> {
+        let read =
+            |number| files::parse(&self.file(&Purpose::Signing.file(number)), signer_file::decode);
+        let numbers = self.key_numbers(Purpose::Signing)?.into_iter();
+        numbers.map(|number| Ok((number, read(number)?))).collect()
+    }
+
+    /// The same for keys that certify, which are never in an HSM.
     pub fn keys(&self, purpose: Purpose) -> Result<BTreeMap<usize, SigningKey>> {
         let read = |number| Ok(SigningKey::from_seed(self.key(&purpose.file(number))?.seed()));
         self.key_numbers(purpose)?
@@ -275,8 +284,9 @@ impl Folder {
         self.write(&name, pem, Readers::Owner).map(|()| name)
     }
 
-    pub fn write_signing_key(&self, number: usize, key: &SigningKey) -> Result<String> {
-        self.write_key(Purpose::Signing, number, key)
+    pub fn write_signing_key(&self, number: usize, key: &Signer) -> Result<String> {
+        let name = Purpose::Signing.file(number);
+        self.write(&name, signer_file::encode(key), Readers::Owner).map(|()| name)
     }
 
     /// Makes the folder, for its owner alone, unless it is there.

@@ -18,6 +18,7 @@ mod records;
 mod retired_keys;
 mod seen;
 mod signed_roster;
+pub mod signer_file;
 pub mod x509;
 
 pub use cluster::{ClusterFolder, ISSUER, TERMS, Terms};

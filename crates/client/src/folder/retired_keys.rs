@@ -5,7 +5,8 @@
 //! believed on the trust file's word, and the thief of the authority's key cannot add to it.
 
 use anyhow::Result;
-use rootbook_protocol::{LedgerKey, SigningKey, Trust};
+use rootbook_protocol::{LedgerKey, Trust};
+use rootbook_signer::Signer;
 
 /// Then a signature, a space, and the list's JSON in hex.
 const OPENING: &str = "# retired signing keys: ";
@@ -24,10 +25,10 @@ pub(super) fn lines(roster: &str) -> impl DoubleEndedIterator<Item = &str> {
     roster.lines().filter(|line| line.starts_with(OPENING))
 }
 
-pub(super) fn line(trust: &Trust, key_in_force: &SigningKey) -> Result<String> {
+pub(super) fn line(trust: &Trust, key_in_force: &Signer) -> Result<String> {
     let retired = Vec::from_iter(trust.ledger_keys.iter().filter(|it| it.is_retired_signer()));
     let list = hex::encode(serde_json::to_vec(&retired)?);
-    let signature = key_in_force.sign(format!("{PURPOSE}{list}").as_bytes());
+    let signature = key_in_force.sign_blocking(format!("{PURPOSE}{list}").as_bytes())?;
     Ok(format!("{OPENING}{signature} {list}"))
 }
 
@@ -42,14 +43,14 @@ pub(super) fn verify(line: &str, trust: &Trust) -> Option<Vec<LedgerKey>> {
 
 #[cfg(test)]
 mod tests {
-    use rootbook_protocol::{BatchNumber, LedgerId};
+    use rootbook_protocol::{BatchNumber, LedgerId, SigningKey};
 
     use super::*;
 
     #[test]
     fn only_the_key_in_force_adds_retired_keys() {
         let [old, new, certifying, stranger] =
-            [1, 2, 3, 4].map(|seed| SigningKey::from_seed([seed; 32]));
+            [1, 2, 3, 4].map(|seed| Signer::from(SigningKey::from_seed([seed; 32])));
         let mut whole = Trust::new(LedgerId::ZERO, old.public(), Vec::new());
         whole.ledger_keys[0].last_batch = Some(BatchNumber(7));
         whole.ledger_keys.push(LedgerKey::certifying(certifying.public()));

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use rootbook_protocol::{PublicKey, Signature, SigningKey, Trust};
 use rootbook_rpc::{NodeKey, Role, Roster, SignedRecord};
+use rootbook_signer::Signer;
 
 use super::{fields, retired_keys, x509};
 
@@ -78,7 +79,7 @@ impl SignedRoster {
     }
 
     /// This one with a line that lists the retired signing keys of `trust`, to sign the next after.
-    pub fn listing_retired_keys(&self, trust: &Trust, key_in_force: &SigningKey) -> Result<Self> {
+    pub fn listing_retired_keys(&self, trust: &Trust, key_in_force: &Signer) -> Result<Self> {
         let line = retired_keys::line(trust, key_in_force)?;
         if retired_keys::lines(&self.text).next_back() == Some(&line) {
             return Ok(self.clone());

@@ -18,10 +18,11 @@ use rootbook_books::{Dump, Loading, Passes, Sorted};
 use rootbook_client::folder::{Platform, RealPlatform, SignedRoster};
 use rootbook_io::Inline;
 use rootbook_ledger::Past;
-use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, SigningKey, Slicing, Trust};
+use rootbook_protocol::{BatchNumber, LedgerId, Root, Secret, Slicing, Trust};
 use rootbook_rpc::{
     ADMIN, APPROVER, Authority, BACKUP, DESK, MONITOR, NodeKey, Role, Roster, SignedRecord,
 };
+use rootbook_signer::Signer;
 
 use crate::Control;
 use crate::files::{self, DraftFolder, Readers};
@@ -111,7 +112,7 @@ struct Founding<'a> {
     plan: &'a Plan,
     path: &'a Path,
     secret: Secret,
-    signing_key: SigningKey,
+    signing_key: Signer,
     authority: Authority,
     exchange_key: NodeKey,
     /// One for each placement.
@@ -132,7 +133,7 @@ impl<'a> Founding<'a> {
         let mut members: Vec<_> =
             placements.iter().zip(&keys).map(|(placement, key)| placement.member(key)).collect();
         members.push(dialling_member(EXCHANGE, Role::Exchange, exchange_key.public()));
-        let signing_key = SigningKey::from_seed(platform.random());
+        let signing_key = plan.key_place.make(&platform, None)?;
         let auditors = members.iter().filter_map(trusted_auditor).collect();
         let authority = Authority::new(platform.new_key());
         Ok(Self {
@@ -277,7 +278,7 @@ impl<'a> Founding<'a> {
         }
         copies.par_iter().try_for_each(|(from, to)| files::copy_folder(from, to))?;
         let genesis = books.genesis(trust.ledger, &charter);
-        let published = genesis.sign(&self.signing_key);
+        let published = genesis.sign(&self.signing_key)?;
         Ok((books.commitment(all), FirstSnapshot { published, assets: genesis.assets, passes }))
     }
 }

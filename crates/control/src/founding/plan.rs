@@ -13,6 +13,7 @@ use rootbook_io::{Entropy, SystemEntropy};
 use rootbook_protocol::{BatchId, Secret, SliceRange, Slicing};
 use rootbook_rpc::{Part, Role};
 
+use crate::KeyPlace;
 use crate::founding::placement::Placement;
 
 /// Below the ports that any common system hands to outgoing connections.
@@ -80,6 +81,8 @@ pub struct Plan {
     /// Write no data/ folders. `rootbook genesis` then makes each on its own machine
     #[arg(long)]
     pub no_data: bool,
+    #[command(flatten)]
+    pub key_place: KeyPlace,
     /// A new one is made if there is none.
     #[arg(skip)]
     pub secret: Option<Secret>,
@@ -131,6 +134,7 @@ impl Default for Plan {
             slice_bits: 6,
             compute_threads: None,
             no_data: false,
+            key_place: KeyPlace::default(),
             secret: None,
             genesis_time_ms: None,
             summary: None,

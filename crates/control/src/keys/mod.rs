@@ -3,5 +3,6 @@
 pub(crate) mod certificates;
 pub(crate) mod earlier_trust;
 pub(crate) mod issuing;
+pub mod key_place;
 pub(crate) mod signing;
 pub(crate) mod split_keys;

@@ -12,15 +12,14 @@ use rootbook_archive::Document;
 use rootbook_client::folder::SignedRoster;
 use rootbook_io::Retry;
 use rootbook_ledger::Status;
-use rootbook_protocol::{
-    BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, SigningKey, Trust,
-};
+use rootbook_protocol::{BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{Peer, Role, Route};
+use rootbook_signer::Signer;
 use tokio::time::timeout;
 
 use crate::folder::{Folder, Purpose, TRUST, read_trust};
-use crate::{Control, Refused};
+use crate::{Control, KeyPlace, Refused};
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -57,14 +56,21 @@ pub enum Handover {
 impl Control {
     /// Gives `offline/` and the ledger nodes the next key, unless there is one that the
     /// ledger has yet to hand over to.
-    pub async fn add_signing_key(&self) -> Result<NextKey> {
+    pub async fn add_signing_key(&self, place: KeyPlace) -> Result<NextKey> {
         let _alone = self.begin_change()?;
         let trust = self.trust()?;
         let (number, newest) = self.newest_signing_key()?;
         self.require_all_keys_known().await?;
         let is_listed = trust.ledger_keys.iter().any(|known| known.key == newest.public());
         let (number, key) = if is_listed {
-            (number + 1, SigningKey::from_seed(self.platform().random()))
+            ensure!(
+                !place.is_hsm(Some(&newest)) || !self.exchange_signs()?,
+                "the signing key still certifies users' keys: run `rootbook split-keys` first"
+            );
+            let key = place.make(self.platform(), Some(&newest))?;
+            let is_new = trust.ledger_keys.iter().all(|known| known.key != key.public());
+            ensure!(is_new, "the ledger has had the key {} already", key.public());
+            (number + 1, key)
         } else {
             let handovers = self.handovers(newest.public()).await;
             let handovers =
@@ -74,6 +80,7 @@ impl Control {
                 "the last change of key is unfinished, and its key signs already: run `signing-key \
                  retire` first"
             );
+            place.require_fit(&newest)?;
             (number, newest)
         };
         let spare = self.folder(if self.exchange_signs()? { EXCHANGE } else { OFFLINE }).made()?;
@@ -90,7 +97,7 @@ impl Control {
     /// Sends the newest key to each ledger node, and gives those that have not taken it, with the cause.
     async fn deliver_signing_key(&self) -> Result<Vec<String>> {
         let (number, key) = self.newest_signing_key()?;
-        let next = NextSigningKey::new(number, &key, &self.endorsing_keys().unwrap_or_default());
+        let next = NextSigningKey::new(number, &key, &self.endorsing_keys().unwrap_or_default())?;
         let deliver = async |node: Peer| {
             let call = node.post_json(Route::NextSigningKey.path(), &next).repeatable();
             let error = call.timeout(ANSWER_PATIENCE).send().await.err()?;
@@ -101,7 +108,7 @@ impl Control {
     }
 
     /// Those in force, on whose word a ledger node takes or hands on a signing key.
-    pub(crate) fn endorsing_keys(&self) -> Result<Vec<SigningKey>> {
+    pub(crate) fn endorsing_keys(&self) -> Result<Vec<Signer>> {
         let listed = self.trust()?.ledger_keys;
         let mut keys = Vec::from_iter(self.signing_keys()?.into_values());
         keys.retain(|key| listed.contains(&LedgerKey::new(key.public())));
@@ -113,10 +120,16 @@ impl Control {
     }
 
     /// All three steps, or those that are left. It waits for the two batches that they take.
-    pub async fn change_signing_key(&self, patience: Duration) -> Result<(PublicKey, Retired)> {
-        let newest = self.newest_signing_key()?.1.public();
-        if self.trust()?.ledger_keys.iter().any(|known| known.key == newest) {
-            self.add_signing_key().await?;
+    pub async fn change_signing_key(
+        &self,
+        place: KeyPlace,
+        patience: Duration,
+    ) -> Result<(PublicKey, Retired)> {
+        let newest = self.newest_signing_key()?.1;
+        if self.trust()?.ledger_keys.iter().any(|known| known.key == newest.public()) {
+            self.add_signing_key(place).await?;
+        } else {
+            place.require_fit(&newest)?;
         }
         let mut retry = Retry::every(RETRY_PAUSE).within(patience);
         let key = loop {
@@ -137,7 +150,7 @@ impl Control {
 
     /// An old copy of the folder would give its next key the file name of one that the nodes have.
     async fn require_all_keys_known(&self) -> Result<()> {
-        let mut known = Vec::from_iter(self.signing_keys()?.values().map(SigningKey::public));
+        let mut known = Vec::from_iter(self.signing_keys()?.values().map(Signer::public));
         known.extend(self.trust()?.ledger_keys.iter().map(|listed| listed.key));
         let nodes = self.transport()?.peers(Role::Ledger);
         let ask =
@@ -295,11 +308,11 @@ impl Control {
     }
 
     /// The keys that sign headers, by their numbers, from wherever in the folder they are.
-    pub fn signing_keys(&self) -> Result<BTreeMap<usize, SigningKey>> {
-        let (roster, mut keys) = (self.roster()?, BTreeMap::<_, SigningKey>::new());
+    pub fn signing_keys(&self) -> Result<BTreeMap<usize, Signer>> {
+        let (roster, mut keys) = (self.roster()?, BTreeMap::<_, Signer>::new());
         let ledgers = roster.with_role(Role::Ledger).map(|node| node.name.as_str());
         for folder in [OFFLINE, EXCHANGE].into_iter().chain(ledgers).map(|name| self.folder(name)) {
-            for (number, key) in folder.keys(Purpose::Signing)? {
+            for (number, key) in folder.signers()? {
                 let public = key.public();
                 ensure!(
                     keys.entry(number).or_insert(key).public() == public,
@@ -313,14 +326,14 @@ impl Control {
 
     /// Whether the signing keys are in `exchange/` and certify too, as 0.3.0 had it.
     fn exchange_signs(&self) -> Result<bool> {
-        Ok(!self.folder(EXCHANGE).keys(Purpose::Signing)?.is_empty())
+        Ok(!self.folder(EXCHANGE).key_numbers(Purpose::Signing)?.is_empty())
     }
 
     /// From an outdated folder, `add` would write over the key in force, and `retire` would end it
     /// in favour of a retired one.
-    pub(crate) fn newest_signing_key(&self) -> Result<(usize, SigningKey)> {
+    pub(crate) fn newest_signing_key(&self) -> Result<(usize, Signer)> {
         let trust = self.trust()?;
-        let is_retired = |key: &SigningKey| {
+        let is_retired = |key: &Signer| {
             let mut known = trust.ledger_keys.iter();
             known.any(|known| known.key == key.public() && known.last_batch.is_some())
         };

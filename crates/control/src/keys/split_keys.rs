@@ -9,7 +9,7 @@ use rootbook_rpc::{ADMIN, BACKUP, MONITOR, Role, Roster};
 
 use crate::Control;
 use crate::files::{self, Readers};
-use crate::folder::{self, Purpose};
+use crate::folder;
 use crate::keys::certificates::NEXT_AUTHORITY_KEY;
 
 impl Control {
@@ -34,7 +34,7 @@ impl Control {
 
         // Last, since until now they were what certified.
         let exchange = self.folder(EXCHANGE);
-        for (number, key) in exchange.keys(Purpose::Signing)? {
+        for (number, key) in exchange.signers()? {
             let name = self.folder(OFFLINE).made()?.write_signing_key(number, &key)?;
             exchange.remove(&name)?;
         }

@@ -8,10 +8,11 @@ use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::config::Config;
 use rootbook_admin::identity::add_member;
 use rootbook_admin::invitation::{InvitedServer, Pass, Token};
+use rootbook_admin::own_keys::endorse;
 use rootbook_admin::own_keys::public_port_key;
 use rootbook_admin::store::uses_store;
 use rootbook_io::reached;
-use rootbook_protocol::{Digest, SigningKey, SliceRange};
+use rootbook_protocol::{Digest, SliceRange};
 use rootbook_rpc::{Member, Part, Role, Roster};
 
 use crate::Control;
@@ -72,8 +73,7 @@ impl Control {
         };
         let key = pass.first_key(&self.secret()?);
         if role == Role::Ledger {
-            let endorse = |signing: &SigningKey| signing.sign(&Pass::to_endorse(&key));
-            pass.endorsements = self.endorsing_keys()?.iter().map(endorse).collect();
+            pass.endorsements = endorse(&self.endorsing_keys()?, &Pass::to_endorse(&key))?;
         }
         let new = placement.member(&key);
         let config = Config {

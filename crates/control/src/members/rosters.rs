@@ -9,8 +9,9 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use rootbook_admin::cluster::EXCHANGE;
 use rootbook_client::folder::SignedRoster;
-use rootbook_protocol::{SignedHeader, SigningKey, Trust};
+use rootbook_protocol::{SignedHeader, Trust};
 use rootbook_rpc::{CallError, Member, Peer, Roster, Route, StatusCode, Transport};
+use rootbook_signer::Signer;
 
 use crate::Control;
 use crate::folder::Folder;
@@ -62,7 +63,7 @@ impl Control {
     pub(crate) async fn publish_retired_keys(
         &self,
         trust: &Trust,
-        in_force: &SigningKey,
+        in_force: &Signer,
         handover: SignedHeader,
     ) -> Result<()> {
         let own = self.folder(EXCHANGE).signed_roster()?.listing_retired_keys(trust, in_force)?;

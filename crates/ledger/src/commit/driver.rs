@@ -17,8 +17,8 @@ use rootbook_replica::{Hurry, Replica};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-use crate::commit::reports;
 use crate::commit::tree::{Job, Tree, Worked};
+use crate::commit::{reports, signing};
 use crate::halt::Halt;
 use crate::leader::term::Leader;
 use crate::node::timings::Stage;
@@ -364,12 +364,8 @@ impl Driver {
 
     /// The only place where a running node signs a header, so no batch number ever has two.
     async fn publish(&mut self, Candidate { header, staged }: Candidate) -> Result<(), Halt> {
-        let key = self.node.keys.with_id(header.key_id);
-        let signed = match key {
-            Some(key) => header.sign(&key),
-            None => self.node.history.signed_earlier(&header).await?,
-        };
         assert_eq!(header.previous, self.newest.header.hash(), "only the next header is signed");
+        let signed = signing::sign(&self.node, header).await?;
         let published = Arc::new(Published { signed, table: staged.table });
         assert!(
             header.table == SliceSummary::table_digest(&published.table) && published.is_coherent()

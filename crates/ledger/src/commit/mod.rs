@@ -25,5 +25,6 @@
 pub mod checkpoints;
 pub mod driver;
 pub mod reports;
+mod signing;
 pub mod slow_archive;
 mod tree;

@@ -238,7 +238,12 @@ pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Res
     let holds_key = |name: String| async move {
         let status = node.transport.peer(&name).get(Route::Status.path()).json::<Status>().await;
         let status = status.map_err(|error| Refusal::unavailable(format!("{name}: {error}")))?;
-        let lacks = || Refusal::new(StatusCode::CONFLICT, format!("{name} does not hold that key"));
+        let lacks = || {
+            Refusal::new(
+                StatusCode::CONFLICT,
+                format!("{name} does not hold that key, or its HSM lacks it"),
+            )
+        };
         status.signing_keys.contains(&key).then_some(()).ok_or_else(lacks)
     };
     let members = node.log.members().borrow().clone();

@@ -250,11 +250,7 @@ impl PublishedBatches {
     pub async fn signed_earlier(&self, header: &Header) -> Result<SignedHeader, Halt> {
         let mut tries = 0;
         while tries < SIGNATURE_TRIES {
-            let found = match self.archive.header(header.batch).await {
-                Ok(signed) => Ok(signed),
-                Err(_) => self.peers.headers(header.batch, 1).await.map(|found| found[0]),
-            };
-            match found {
+            match self.signed_by_anyone(header).await {
                 Ok(signed) if signed.header == *header => return Ok(signed),
                 // A silent peer may have it.
                 Err(FeedError::Unavailable(_)) if self.knows_any(Role::Ledger) => {}
@@ -263,6 +259,14 @@ impl PublishedBatches {
             sleep(self.retry).await;
         }
         Err(Halt::MissingKey { key: header.key_id })
+    }
+
+    /// What this node's archive has under that header's number, or else a peer's.
+    pub async fn signed_by_anyone(&self, header: &Header) -> Result<SignedHeader, FeedError> {
+        match self.archive.header(header.batch).await {
+            Ok(signed) => Ok(signed),
+            Err(_) => self.peers.headers(header.batch, 1).await.map(|found| found[0]),
+        }
     }
 
     /// The header of a published batch. Waits while a missing or damaged one is fetched.

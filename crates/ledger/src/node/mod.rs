@@ -3,6 +3,7 @@
 pub mod clocks;
 mod fence_ages;
 mod history;
+mod keys;
 mod notes;
 mod reports;
 mod shortfalls;
@@ -12,13 +13,10 @@ mod views;
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rootbook_feed::LiveTrust;
 use rootbook_io::trace::Meter;
 use rootbook_io::{Host, reached};
-use rootbook_protocol::{
-    BatchNumber, KeyId, Keyring, PublicKey, Secret, SignedHeader, SigningKey, Trust,
-};
+use rootbook_protocol::{BatchNumber, Keyring, SignedHeader, Trust};
 use rootbook_raft::{Consensus, NewestFlagged, Phase};
 use rootbook_rpc::{Refusal, StatusCode, Transport};
 use tokio::sync::{Semaphore, watch};
@@ -27,6 +25,7 @@ use tokio::time::timeout;
 use self::clocks::Clocks;
 pub use self::fence_ages::{FenceAge, FenceAges};
 pub use self::history::PublishedBatches;
+pub use self::keys::Keys;
 use self::notes::RecentNotes;
 use self::reports::Reports;
 use self::shortfalls::RecentShortfalls;
@@ -45,34 +44,6 @@ use crate::rules::quorum::Report;
 use crate::rules::record::Seal;
 use crate::rules::state::State;
 use crate::split::WorkerStates;
-
-#[derive(Clone, Debug)]
-pub struct Keys {
-    pub secret: Secret,
-    /// The key that the chain is under, and any that it may move to.
-    pub signing: Vec<SigningKey>,
-    /// Those that the node has been given since it started.
-    pub added: Arc<Mutex<Vec<SigningKey>>>,
-}
-
-impl Keys {
-    pub fn new(secret: Secret, signing: Vec<SigningKey>) -> Self {
-        Self { secret, signing, added: Arc::default() }
-    }
-
-    /// Of the signing keys, oldest first.
-    pub(crate) fn public(&self) -> Vec<PublicKey> {
-        self.signing.iter().chain(self.added.lock().iter()).map(SigningKey::public).collect()
-    }
-
-    pub(crate) fn with_id(&self, id: KeyId) -> Option<SigningKey> {
-        self.signing
-            .iter()
-            .chain(self.added.lock().iter())
-            .find(|key| key.public().id() == id)
-            .cloned()
-    }
-}
 
 pub struct Node {
     pub host: Host,
@@ -226,6 +197,11 @@ impl Node {
     pub fn is_near_log_head(&self, state: &State) -> bool {
         let slack = 2 * self.settings.max_unsealed as u64;
         self.newest_seal().is_some_and(|newest| newest <= state.batch + slack)
+    }
+
+    /// Why its HSM cannot sign the next header.
+    pub fn trouble_with_signing(&self) -> Option<String> {
+        self.keys.with_id(self.view()?.newest.header.next_key.id())?.trouble()
     }
 
     pub fn trust(&self) -> Arc<Trust> {

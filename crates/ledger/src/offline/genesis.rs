@@ -8,7 +8,8 @@ use rootbook_io::Disk;
 use rootbook_protocol::{
     AssetList, BatchId, BatchNumber, Digest, Header, HeaderHash, LedgerId, Published, TopTree,
 };
-use rootbook_protocol::{Root, SigningKey, SliceSummary, Slicing};
+use rootbook_protocol::{Root, SliceSummary, Slicing};
+use rootbook_signer::Signer;
 use rootbook_submit::MAX_ROWS;
 
 use crate::rules::command::highest_id_after;
@@ -31,7 +32,7 @@ pub struct Genesis {
 
 impl Genesis {
     /// The same for the same key, on any machine.
-    pub fn sign(&self, key: &SigningKey) -> Published {
+    pub fn sign(&self, key: &Signer) -> io::Result<Published> {
         let Self { ledger, id, time_ms, slicing, ref assets, ref table, .. } = *self;
         let header = Header {
             ledger,
@@ -49,14 +50,16 @@ impl Genesis {
             key_id: key.public().id(),
             next_key: key.public(),
         };
-        Published { signed: header.sign(key), table: table.clone() }
+        let signed = key.sign_header_blocking(header);
+        let signed = signed.map_err(|error| io::Error::other(format!("{error:#}")))?;
+        Ok(Published { signed, table: table.clone() })
     }
 }
 
 /// Signs header 0 and completes a data folder whose slices are written. Blocks.
 ///
 /// The folder depends on the arguments alone, and serves for any of the voters.
-pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Result<Published> {
+pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &Signer) -> io::Result<Published> {
     let Genesis { id, max_rows, .. } = genesis;
     if !(1..=MAX_ROWS).contains(&max_rows) {
         let message = format!("the most rows in a batch must be from 1 to {MAX_ROWS}");
@@ -68,7 +71,7 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
             format!("the genesis id must leave room for later ids: use at most {highest_id}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
-    let published = genesis.sign(key);
+    let published = genesis.sign(key)?;
     Archive::found(&**data, published.clone(), genesis.assets)?;
     let state = State::at(published.header(), max_rows);
     // Last, since a folder with no log never starts a cluster.
@@ -79,6 +82,7 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &SigningKey) -> io::Re
 #[cfg(test)]
 mod tests {
     use rootbook_io::MemoryDisk;
+    use rootbook_protocol::SigningKey;
 
     use super::*;
 
@@ -96,7 +100,7 @@ mod tests {
                 voters: vec!["only".into()],
             };
             let data: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
-            let error = found(&data, genesis, &SigningKey::from_seed([1; 32])).unwrap_err();
+            let error = found(&data, genesis, &SigningKey::from_seed([1; 32]).into()).unwrap_err();
             assert!(error.to_string().ends_with("at most 9223372036854775807"), "{error}");
             assert!(data.list().unwrap().is_empty());
         }

@@ -153,7 +153,7 @@ impl Cluster {
             workers: Vec::new(),
             disk_time: DiskTime::default(),
             paging_time: DiskTime::default(),
-            keys: Keys::new(SECRET, vec![key(1)]),
+            keys: Keys::new(SECRET, vec![key(1).into()]),
             store: store.handle(),
             history_apart: None,
             settings: small_settings(),
@@ -603,6 +603,7 @@ fn genesis(voters: &[String], range: Option<SliceRange>) -> MemoryDisk {
         max_rows: MAX_ROWS,
         voters,
     };
-    rootbook_ledger::found(&(Arc::new(disk.clone()) as Arc<dyn Disk>), genesis, &key(1)).unwrap();
+    rootbook_ledger::found(&(Arc::new(disk.clone()) as Arc<dyn Disk>), genesis, &key(1).into())
+        .unwrap();
     disk
 }

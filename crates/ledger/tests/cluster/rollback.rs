@@ -211,7 +211,7 @@ async fn the_relay_of_a_halted_ledger_is_stale() {
 #[tokio::test(start_paused = true)]
 async fn the_thief_of_a_retired_key_cannot_halt_a_node() {
     let mut cluster = Cluster::found(1);
-    cluster.machines[0].keys.signing.push(key(2));
+    cluster.machines[0].keys.signing.push(key(2).into());
     cluster.trust.ledger_keys[0].last_batch = Some(BatchNumber(1));
     cluster.start_all().await;
     cluster.submitter.change_signing_key(key(2).public()).await.unwrap();

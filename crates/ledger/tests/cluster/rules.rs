@@ -274,7 +274,7 @@ async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
         let refused = cluster.submitter.change_signing_key(key(2).public()).await.unwrap_err();
         assert_eq!(refused.status(), Some(StatusCode::CONFLICT));
         cluster.kill(node);
-        cluster.machines[node].keys.signing.push(key(2));
+        cluster.machines[node].keys.signing.push(key(2).into());
         cluster.boot(node);
         cluster.expect_all_level().await;
     }
@@ -283,7 +283,7 @@ async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
     cluster.pipeline(3).await;
     cluster.expect_all_level().await;
     cluster.kill_all();
-    cluster.machines.iter_mut().for_each(|machine| machine.keys.signing = vec![key(2)]);
+    cluster.machines.iter_mut().for_each(|machine| machine.keys.signing = vec![key(2).into()]);
     cluster.start_all().await;
     cluster.trade(1).await;
     cluster.expect_all_level().await;
@@ -297,7 +297,7 @@ async fn the_chain_hands_over_to_a_key_that_every_node_holds() {
 async fn a_node_that_was_away_over_a_change_of_key_takes_the_old_keys_signature_from_a_peer() {
     let mut cluster = Cluster::found(3);
     for machine in &mut cluster.machines {
-        machine.keys.signing.push(key(2));
+        machine.keys.signing.push(key(2).into());
         machine.settings.log_kept_entries = 100_000;
     }
     cluster.start_all().await;
@@ -306,7 +306,7 @@ async fn a_node_that_was_away_over_a_change_of_key_takes_the_old_keys_signature_
     cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
     cluster.kill(2);
     crate::disks::leave_far_behind(&mut cluster, 2).await;
-    cluster.machines[2].keys.signing = vec![key(2)];
+    cluster.machines[2].keys.signing = vec![key(2).into()];
     cluster.boot(2);
     cluster.expect_all_level().await;
 }
@@ -315,7 +315,7 @@ async fn a_node_that_was_away_over_a_change_of_key_takes_the_old_keys_signature_
 #[tokio::test(start_paused = true)]
 async fn a_retired_signing_key_never_comes_back() {
     let mut cluster = Cluster::found(1);
-    cluster.machines[0].keys.signing.push(key(2));
+    cluster.machines[0].keys.signing.push(key(2).into());
     cluster.start_all().await;
     cluster.submitter.change_signing_key(key(2).public()).await.unwrap();
     // The batch that hands over may be under way.

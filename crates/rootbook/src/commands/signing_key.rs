@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rootbook_control::{Handover, NextKey, Retired};
+use rootbook_control::{Handover, KeyPlace, NextKey, Retired};
 use rootbook_protocol::PublicKey;
 use serde_json::json;
 
@@ -17,7 +17,7 @@ pub enum SigningKey {
     /// Take all three steps, while batches are being submitted
     Change(Change),
     /// First: make the next key, and give it to the ledger nodes
-    Add(Step),
+    Add(Add),
     /// Second, once every ledger node has it: have the next batch hand over to it
     Use(Step),
     /// Third, after that batch and one more: list the new key in trust.json, and take the old one out
@@ -46,6 +46,16 @@ pub struct Change {
     /// Give up after this many seconds. Running it again carries on
     #[arg(long, value_name = "S", default_value_t = 60)]
     timeout: u32,
+    #[command(flatten)]
+    place: KeyPlace,
+}
+
+#[derive(Args)]
+pub struct Add {
+    #[command(flatten)]
+    cluster: ClusterFlag,
+    #[command(flatten)]
+    place: KeyPlace,
 }
 
 #[derive(Args)]
@@ -57,19 +67,19 @@ pub struct Step {
 impl SigningKey {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
-            Self::Change(Change { cluster, timeout }) => {
+            Self::Change(Change { cluster, timeout, place }) => {
                 let patience = Duration::from_secs(timeout.into());
                 let (key, Retired { last_batch, .. }) =
-                    cluster.change(async |it| it.change_signing_key(patience).await).await?;
+                    cluster.change(async |it| it.change_signing_key(place, patience).await).await?;
                 let text = format!(
                     "{key} signs from batch {} on. Publish trust.json and earlier-trust/, and destroy the old key.",
                     last_batch + 1
                 );
                 output.print(json!({ "key": key, "last_batch": last_batch }), text)
             }
-            Self::Add(Step { cluster }) => {
+            Self::Add(Add { cluster, place }) => {
                 let NextKey { key, file, is_new, lacking } =
-                    cluster.admit(async |it| it.add_signing_key().await).await?;
+                    cluster.admit(async |it| it.add_signing_key(place).await).await?;
                 let age = match is_new {
                     true => "",
                     false => {

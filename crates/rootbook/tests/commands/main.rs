@@ -16,6 +16,7 @@ mod flags;
 mod forgery;
 mod full_relay;
 mod holds;
+mod hsm;
 mod idle_connections;
 mod inputs;
 mod issuing;

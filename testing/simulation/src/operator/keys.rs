@@ -30,7 +30,7 @@ impl Operator<'_> {
         if self.random.random_bool(0.8) {
             self.pause(0..storm_ms / 4).await;
         }
-        self.cluster.add_signing_key().await?;
+        self.cluster.add_signing_key(Default::default()).await?;
         for node in self.nodes(Role::Ledger) {
             restart(&node).await;
         }
@@ -49,7 +49,7 @@ impl Operator<'_> {
     pub(super) async fn change_signing_key(&mut self) -> Result<()> {
         let steps = self.some_steps();
         if steps.contains(&0) {
-            self.cluster.add_signing_key().await?;
+            self.cluster.add_signing_key(Default::default()).await?;
             for node in self.nodes(Role::Ledger) {
                 self.wait_until_spare(&node.name).await?;
                 restart(&node).await;

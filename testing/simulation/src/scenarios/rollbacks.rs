@@ -94,7 +94,9 @@ fn only_a_later_key_signed_what_is_remembered(s: &mut Script) -> Result<()> {
     s.submit(1, Saved)?;
     s.within(10, |s| s.ready_at("nodes", 1))?;
     let old = s.snapshot();
-    s.command(async |operator| operator.cluster.add_signing_key().await.map(drop))?;
+    s.command(async |operator| {
+        operator.cluster.add_signing_key(Default::default()).await.map(drop)
+    })?;
     s.stop("ledgers")?;
     s.start("ledgers")?;
     s.within(20, |s| s.command(async |it| it.cluster.use_signing_key().await.map(drop)))?;

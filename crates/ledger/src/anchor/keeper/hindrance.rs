@@ -1,5 +1,5 @@
 //! A node that waits for slots which are written already. It leaves the lead to others, and if those
-//! slots are gone, it goes on from a peer's checkpoint.
+//! slots are gone, it goes on from a peer's checkpoint. One whose HSM is away leaves the lead too.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -50,7 +50,9 @@ async fn tell_the_log(node: &Node) -> Infallible {
         let is_far_behind =
             node.anchor.news().borrow().range(reached + SLOTS_BEHIND..).next().is_some();
         let is_stuck = lacked.is_some() && lacked == lacked_before;
-        node.log.set_hindered(is_far_behind || is_stuck || may_miss_an_early_slot(node));
+        let cannot_sign = node.trouble_with_signing().is_some();
+        node.log
+            .set_hindered(is_far_behind || is_stuck || may_miss_an_early_slot(node) || cannot_sign);
         lacked_before = lacked;
         sleep(LOOK_EVERY).await;
     }
