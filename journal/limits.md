@@ -64,14 +64,21 @@ Before, it compared only the sum of the rows, which is wrong for a batch of bala
 
 ## Speed
 
-**What limits cost a root is not measured yet**, since no quiet machine was free. `bench/cluster/limits.py` measures it, for whole and split nodes. The rule's work grows with slices times assets, not with rows, unless the ledger has an asset that the limits lack.
+**Limits cost a root nothing that can be measured.** The rule's work grows with slices times assets, not with rows, unless the ledger has an asset that the limits lack.
 
-These are from one run of that script, in a debug build on a busy machine, so they show only that nothing is slow by an order of magnitude. `limits --set` took 857 ms for one asset, and 708 ms for 10,000.
+These are three runs of `SECONDS_EACH=8 bench/cluster/limits.py`, in a release build on a quiet machine of 32 cores. Each figure is the median from close to root, in ms, of 40 streamed batches of 50,000 changes.
+
+| Ledger nodes | No limits | Limits on all 200 assets |
+|---|---|---|
+| Whole | 11.9, 9.5, 9.2 | 9.9, 9.6, 8.8 |
+| Split in two | 12.4, 13.6, 13.0 | 13.3, 12.8, 13.4 |
+
+The slowest roots took 16 to 48 ms without limits, and 14 to 20 with them. `limits --set` took 109 to 131 ms for one asset, and 257 to 300 for 10,000. Whole commands, in ms:
 
 | Rows | `submit`, no limits | Rejected | `approve` | `submit`, approved |
 |---|---|---|---|---|
-| 2 | 40 ms | 41 ms | 63 ms | 46 ms |
-| 100,000 | 630 ms | 594 ms | 196 ms | 667 ms |
+| 2 | 22 to 28 | 18 to 20 | 29 to 33 | 21 to 23 |
+| 100,000 | 74 to 79 | 76 to 85 | 66 to 79 | 92 to 105 |
 
 ## Open
 
