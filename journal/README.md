@@ -116,6 +116,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [What the PostgreSQL trigger costs a trade](postgres-rate.md)
 - [The Kafka connector](kafka-connector.md)
 - [Limits on batches](limits.md)
+- [The signing key in an HSM](hsm.md)
 - [The exchange's client in Python](python-client.md)
 
 ## Operating
