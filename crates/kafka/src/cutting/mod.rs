@@ -38,14 +38,13 @@ use held::{Held, Holds};
 use item::{Fate, Item, Source};
 use merge::Queue;
 pub use merge::Record;
+pub use period::PERIOD;
 use period::Period;
 pub use places::{Offsets, Place, Places};
 pub use skips::{Skip, Skips};
 pub use stop::Stop;
 use window::Window;
 
-/// How often a batch closes, even with no events, so that a standby can tell that all is well.
-pub const PERIOD: Duration = Duration::from_millis(500);
 /// With [`MOST_REPEAT_RUNS`], this leaves a note room for over a thousand held events.
 pub const MOST_PARTITIONS: usize = 256;
 /// A batch with this many separate runs of repeats is full.

@@ -3,8 +3,10 @@
 //! Limits hold a batch's net change. So in a batch of a whole backlog, later withdrawals would hide a
 //! deposit that is far over its limit.
 
-use super::PERIOD;
+use std::time::Duration;
 
+/// How often a batch closes, even with no events, so that a standby can tell that all is well.
+pub const PERIOD: Duration = Duration::from_millis(500);
 pub(super) const PERIOD_MS: i64 = PERIOD.as_millis() as i64;
 
 /// The times that one batch may span.
