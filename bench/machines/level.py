@@ -5,8 +5,15 @@ import re
 import subprocess
 import sys
 import time
+from typing import Any
 
 LEVEL_WITHIN_BATCHES = 4
+
+
+def is_level(node: dict[str, Any], newest: int) -> bool:
+    # A keeper holds no batch.
+    batch = newest if node["role"] == "keeper" else node.get("batch") or 0
+    return bool(node["state"] == "ready" and batch + LEVEL_WITHIN_BATCHES >= newest)
 
 
 def main(rootbook: str, cluster: str, seconds: str, skip: str) -> None:
@@ -16,9 +23,7 @@ def main(rootbook: str, cluster: str, seconds: str, skip: str) -> None:
         status = json.loads(asked.stdout or "{}")
         newest = status.get("batch") or 0
         nodes = [node for node in status.get("nodes", []) if not re.fullmatch(skip, node["name"])]
-        behind = [
-            node for node in nodes if node["state"] != "ready" or (node.get("batch") or 0) + LEVEL_WITHIN_BATCHES < newest
-        ]
+        behind = [node for node in nodes if not is_level(node, newest)]
         if (nodes and not behind) or time.time() > began + float(seconds):
             break
         time.sleep(1)
