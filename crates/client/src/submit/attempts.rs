@@ -34,6 +34,8 @@ use super::{Outcome, Reason, SlowClock};
 
 /// A leader stops naming a request that misses two, and waits on a silent one for 10 s.
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
+/// An answer may trail a ticket that shows it by this share of `ticket_timeout`, as after a lost packet.
+const ANSWER_LAG_DIVISOR: u32 = 4;
 /// A call lasts as long as its batch is open, and its rows may take any time to arrive.
 const NO_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
@@ -402,8 +404,15 @@ async fn until_overdue(
             return;
         } else if reading.contains(&name) {
             read_at = Instant::now();
-        } else if is_lost(last_id, ticket) || read_at.elapsed() >= shared.settings.attempt_timeout {
+        } else if read_at.elapsed() >= shared.settings.attempt_timeout {
             return;
+        } else if is_lost(last_id, ticket) {
+            // A ticket waits for the same slot as the answer, and may pass it on the way. Sending the
+            // batch again would take another slot from an anchor that is slow already.
+            sleep(shared.settings.ticket_timeout / ANSWER_LAG_DIVISOR).await;
+            if is_lost(last_id, ticket) {
+                return;
+            }
         }
     }
 }

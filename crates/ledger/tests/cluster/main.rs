@@ -27,6 +27,7 @@ mod retaken_slots;
 mod rollback;
 mod rules;
 mod short_disks;
+mod slow_anchor;
 mod slow_disks;
 mod split;
 mod storing;
