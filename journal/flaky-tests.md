@@ -114,7 +114,11 @@ Later in that run, at a load of about 140, two clusters side by side gave median
 
 ## A backup that died of a signal
 
-In `a_first_backup_that_was_killed_as_it_began_can_be_repeated`, `backup` once printed its right refusal and then ended by a signal. The kernel logged no segmentation fault, and nothing more was printed. **The cause is not known.** Process ids wrapped within minutes on that machine, so another test may have signalled a stale one. `Ran` does not record which signal it was.
+In `a_first_backup_that_was_killed_as_it_began_can_be_repeated`, `backup` once printed its right refusal and then ended by a signal. The kernel logged no segmentation fault, and nothing more was printed. I guessed that another test had signalled a stale process id. That was wrong.
+
+It came back in a test of `stream`, and a loop then showed it: 298 of 15,590 runs of a release build with empty input ended by SIGABRT, on a saturated machine. A command left its runtime without waiting, so a task could begin a TLS handshake during the exit.
+aws-lc destroys its generator's lock in a destructor, and aborts if that is then taken. Leaving without waiting also detaches threads as they end, which a race in glibc 2.36 turned into one segmentation fault under large stacks.
+A command now waits up to 500 ms for its threads. Only a hung name lookup takes that long. `backup` was not seen to fail again, so that it had this cause is inferred.
 
 ## A rejection whose answer was lost
 

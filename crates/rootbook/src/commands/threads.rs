@@ -1,9 +1,13 @@
 //! The threads that a command runs on.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::runtime::Builder;
+
+/// A name lookup that timed out may still be running, and must not hold up the exit for longer.
+const LAST_THREADS_LIMIT: Duration = Duration::from_millis(500);
 
 pub fn on_this_thread<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     block_on(Builder::new_current_thread(), command)
@@ -24,7 +28,7 @@ pub fn on_every_core(command: impl Future<Output = Result<ExitCode>>) -> Result<
 fn block_on<T>(mut builder: Builder, command: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = builder.enable_all().build()?;
     let ended = runtime.block_on(command);
-    // A name lookup that timed out may still be running, and must not hold up the exit.
-    runtime.shutdown_background();
+    // The TLS library's generator is destroyed at the exit, and aborts the process if a task then uses it.
+    runtime.shutdown_timeout(LAST_THREADS_LIMIT);
     ended
 }

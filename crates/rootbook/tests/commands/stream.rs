@@ -69,6 +69,16 @@ fn last_id(shell: &Shell) -> Value {
     shell.run("status -c c --json").json(0)["id"].clone()
 }
 
+/// One run in fifty was aborted as it exited, while a task of its own began a handshake.
+#[test]
+fn a_command_that_ends_at_once_is_not_aborted_by_its_own_tasks() {
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    for _ in 0..300 {
+        assert_eq!(shell.pipe("", "stream -c c --after 0").succeeds(), "");
+    }
+}
+
 #[test]
 fn batches_of_either_kind_give_the_roots_of_their_files_and_may_be_sent_again() {
     let shell = Shell::with_cluster(ALONE);
