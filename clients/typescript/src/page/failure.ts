@@ -10,6 +10,8 @@ export interface Explanation {
   isAboutWhen?: true;
   /** Nothing suggests a lie, and another trust file may well pass it. */
   isAboutTrustFile?: true;
+  /** Nothing suggests a lie, and a new link may well work. */
+  isAboutAge?: true;
 }
 
 export const EXPLANATIONS = {
@@ -41,6 +43,18 @@ export const EXPLANATIONS = {
     meaning:
       "The key is whole, but the exchange issued it for an account that the link does not name. Nothing was sent.",
     next: "Get a new link from the exchange. If it sent you this one as it is, tell it: the key may be somebody else's.",
+  },
+  "expired link": {
+    title: "This link has expired",
+    meaning:
+      "The exchange's links work only for a while, so that a lost or stolen one stops showing your balances. Your saved receipts still hold.",
+    next: "Sign in to the exchange, and ask it for a new link. If that fails too, tell the exchange and one of its auditors.",
+    isAboutAge: true,
+  },
+  "other token": {
+    title: "This link's token is for another account",
+    meaning: "Its key and its token do not belong together, so the server shows nothing.",
+    next: "Sign in to the exchange, and ask it for a new link.",
   },
   "insecure server": {
     title: "This link is not private",

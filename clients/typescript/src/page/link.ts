@@ -25,6 +25,8 @@ export interface Link extends Period {
   others: URL[];
   account: string;
   credential: Credential;
+  /** In hex. Proof servers demand it where links expire. */
+  token: string | null;
   /** Empty if the user has yet to name them. */
   assets: string[];
   batch: bigint | null;
@@ -49,6 +51,13 @@ function isWebAddress(text: string): boolean {
   return /^https?:\/\//i.test(text) && URL.canParse(text);
 }
 
+/** Only a server can tell whether it is genuine. Its count of marks gives its length. */
+function parseToken(text: string | null): string | null {
+  const [, count, marks] = /^52425701[\da-f]{324}([\da-f]{4})([\da-f]*)$/i.exec(text ?? "") ?? [];
+  demand(text === null || marks?.length === 20 * parseInt(count ?? "", 16), "its token is cut or changed");
+  return text;
+}
+
 function parsePeriod(fields: URLSearchParams): Period {
   const timeIn = (name: string) => (fields.has(name) ? parseZonedTime(fields.get(name) ?? "") : null);
   const at = timeIn("at");
@@ -60,7 +69,8 @@ function parsePeriod(fields: URLSearchParams): Period {
 
 /**
  * Reads `SERVER/#account=A&assets=BTC,USDT&check=C&also=SERVER&key=K`, with its fields in any order. It may have
- * `&batch=N`, or `&at=TIME` and then `&until=TIME`. Older links have no check. No reason that it gives quotes the link.
+ * `&token=T`, and `&batch=N`, or `&at=TIME` and then `&until=TIME`. Older links have no check. No reason that it gives
+ * quotes the link.
  */
 export function* parseLink(address: string): Steps<Link> {
   try {
@@ -87,7 +97,8 @@ export function* parseLink(address: string): Steps<Link> {
       return serverOf(`${other.replace(/\/+$/, "")}/`);
     });
     const when = { batch: batch === null ? null : BigInt(batch), ...parsePeriod(fields) };
-    return { server: serverOf(address), others, account, credential, assets, ...when };
+    const token = parseToken(fields.get("token"));
+    return { server: serverOf(address), others, account, credential, token, assets, ...when };
   } catch (error) {
     throw error instanceof Refusal ? new Failure("bad link", error.message) : error;
   }

@@ -61,7 +61,7 @@ export function failureNote(error: unknown): HTMLElement {
 
 /** `retries` is null unless a server was being asked. */
 export function failureView(error: unknown, retries: Retries | null): HTMLElement {
-  const { cause, title, meaning, next, isPassing, isAboutWhen, isAboutTrustFile } = explain(
+  const { cause, title, meaning, next, isPassing, isAboutWhen, isAboutTrustFile, isAboutAge } = explain(
     error,
     retries ? "server" : "file",
   );
@@ -69,7 +69,7 @@ export function failureView(error: unknown, retries: Retries | null): HTMLElemen
   return html(
     "section",
     { id: "failure", class: "card", "data-cause": cause },
-    verdict(isPassing || isAboutWhen || isAboutTrustFile ? "caution" : "bad", title, meaning),
+    verdict(isPassing || isAboutWhen || isAboutTrustFile || isAboutAge ? "caution" : "bad", title, meaning),
     error instanceof TooFewCosigners ? tallyList(error.tallies) : null,
     html("h2", {}, "What to do"),
     html("p", {}, next),

@@ -1,7 +1,7 @@
 import { TooFewCosigners, verifyAttestedHeader } from "../verifier/attested.js";
 import { toHex } from "../verifier/bytes.js";
 import { nonceOf, tagOf } from "../verifier/commitment.js";
-import { asList, asObject, asU64, formatJson, parseJson } from "../verifier/json.js";
+import { asBytes, asList, asObject, asU64, formatJson, parseJson } from "../verifier/json.js";
 import { verifyReceipt, type Proven } from "../verifier/receipt.js";
 import { demand } from "../verifier/refusal.js";
 import { inTurn } from "../verifier/steps.js";
@@ -41,12 +41,27 @@ export function fetchTrustFile(server: URL, keys: "published" | "retired too", l
   return link && link.others.length > 0 ? unlessSilent(server, text) : text;
 }
 
+/** Posts the link's tags, with its token if it has one. That is swapped for another if it is for other assets. */
+export async function askAboutTags(link: Link, path: string, refusals: Refusals, fields: object): Promise<string> {
+  const post = (to: string, body: object, more: Refusals) =>
+    askPatiently(link, to, { 401: "expired link", ...more }, formatJson(body));
+  const { token, assets } = link;
+  if (token === null) return post(path, fields, refusals);
+  try {
+    return await post(path, { ...fields, token }, refusals);
+  } catch (error) {
+    if (!isRefusedWith([403], error)) throw error;
+  }
+  const answer = asObject(parseJson(await post("v1/tokens", { token, assets }, {})), "the answer");
+  return post(path, { ...fields, token: toHex(asBytes(answer.token, "token")) }, { ...refusals, 403: "other token" });
+}
+
 async function askForCheck(link: Link, tags: string[], wait: string): Promise<string> {
   const { server, batch } = link;
   try {
     return await (batch === null
-      ? askPatiently(link, `v1/checks?catch_up=true&${wait}`, {}, formatJson({ tags }))
-      : askPatiently(link, `v1/checks?${wait}`, OF_A_BATCH, formatJson({ tags, batch })));
+      ? askAboutTags(link, `v1/checks?catch_up=true&${wait}`, {}, { tags })
+      : askAboutTags(link, `v1/checks?${wait}`, OF_A_BATCH, { tags, batch }));
   } catch (error) {
     if (!isRefusedWith([404], error)) throw error;
     // If the batch is there, then it is the route that was not found.

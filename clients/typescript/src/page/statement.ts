@@ -1,12 +1,12 @@
 // Asks what has changed since a batch, and makes a statement of it.
-import { asObject, asU64, formatJson, parseJson } from "../verifier/json.js";
+import { asObject, asU64, parseJson } from "../verifier/json.js";
 import { assembleStatement, verifyStatement, type VerifiedStatement } from "../verifier/statement.js";
 import { runInBrowser } from "../verifier/webcrypto.js";
 import type { Link } from "./link.js";
 import { fetchProvenAt } from "./moment.js";
-import { askPatiently, retried, type Refusals } from "./network.js";
+import { retried, type Refusals } from "./network.js";
 import { asJoint } from "./receipts.js";
-import { entriesOf, fetchProven, type Fetched } from "./server.js";
+import { askAboutTags, entriesOf, fetchProven, type Fetched } from "./server.js";
 import type { TrustFile } from "./trust-file.js";
 
 const OF_A_PERIOD: Refusals = { 404: "no checks", 410: "broken period", 413: "long period" };
@@ -25,8 +25,8 @@ export async function fetchStatement(link: Link, trustFile: TrustFile, opening: 
   const dated = until === null ? null : await fetchProvenAt(link, trustFile, until);
   const tags = (await entriesOf(link)).map(({ tag }) => tag);
   const times = { from_ms: at, to_ms: until };
-  const body = formatJson({ tags, ...times, from_batch: at === null ? opening.proven.header.batch : null });
-  const text = await retried(() => askPatiently(link, "v1/changes", OF_A_PERIOD, body));
+  const body = { tags, ...times, from_batch: at === null ? opening.proven.header.batch : null };
+  const text = await retried(() => askAboutTags(link, "v1/changes", OF_A_PERIOD, body));
   const answer = asObject(parseJson(text), "the answer");
   const closing = dated ?? (await fetchProven({ ...link, batch: asU64(answer.to_batch, "to_batch") }, trustFile));
   const file = assembleStatement({
