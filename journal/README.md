@@ -16,6 +16,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One way to choose a trust file](choosing-trust.md)
 - [Naming the disputed entry](explain.md)
 - [Passing evidence on](passing-evidence-on.md)
+- [Auditors that watch each other](auditors-peers.md)
 
 ## The ledger
 

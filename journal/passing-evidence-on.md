@@ -36,6 +36,6 @@ Resuming unasked was rejected: the exchange writes the trust file, and could the
 
 ## What is left
 
-- A dishonest exchange runs the relays, and can drop evidence. Auditors' own exchange of heads is still the defence against that.
+- A dishonest exchange runs the relays, and can drop evidence. The defence is auditors that [watch each other](auditors-peers.md).
 - Two certificates for one account go to no auditor, since they name it.
 - A feed server keeps four files for each member. After four incidents, old files must be removed, or that member's next evidence is refused.

@@ -1,9 +1,11 @@
 //! `node.toml`.
 
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use rootbook_objects::Location;
 use rootbook_rpc::{Credentials, Exposure, PublicCertificate, Role};
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -37,6 +39,7 @@ pub struct Config {
     pub machine: Machine,
     pub public: Option<Public>,
     pub monitor: Option<Monitor>,
+    pub peers: Option<PeersSection>,
     /// Changes to the role's own defaults.
     #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
     pub settings: toml::Table,
@@ -53,6 +56,7 @@ impl Config {
             machine: Machine::default(),
             public: None,
             monitor: None,
+            peers: None,
             settings: toml::Table::new(),
         }
     }
@@ -85,6 +89,10 @@ impl Config {
         ensure!(
             self.store.is_none() || uses_store(*role),
             "`store`: only ledger nodes, keepers, relays and proof servers have this section"
+        );
+        ensure!(
+            self.peers.is_none() || role.is_auditor(),
+            "`peers`: only auditors have this section"
         );
         let network_threads = machine.network_threads.map(NonZero::get);
         for (kind, threads) in [("compute", machine.compute_threads), ("network", network_threads)]
@@ -173,6 +181,20 @@ fn cores(share: f64) -> usize {
 #[serde(deny_unknown_fields)]
 pub struct Monitor {
     pub listen: String,
+}
+
+/// With it, auditors catch a ledger that shows them two histories, though its relays hide that. It is
+/// off by default, since only the auditors can tell each other their addresses. Every auditor outside the
+/// exchange should have it. See `journal/auditors-peers.md`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PeersSection {
+    /// A port of plain HTTP on which it publishes.
+    pub listen: Option<String>,
+    /// A bucket or folder in which it publishes.
+    pub publish: Option<Location>,
+    /// Each peer's name in the trust file, with its `http` or `https` address, bucket or folder.
+    pub watch: BTreeMap<String, String>,
 }
 
 /// A proof server's port for users.

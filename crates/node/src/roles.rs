@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_admin::config::Config;
+use rootbook_admin::config::{Config, PeersSection};
 use rootbook_admin::genesis;
 use rootbook_admin::identity::form_of;
 use rootbook_admin::segments::fetch_owed_segments;
@@ -45,7 +45,7 @@ pub enum Prepared {
     Keeper(StoreSection, rootbook_ledger::KeeperNodeSettings),
     Prover(Exposure, StoreSection, rootbook_follower::prover::Settings),
     Relay(StoreSection, relay::Settings),
-    Auditor(Identity, rootbook_follower::auditor::Settings),
+    Auditor(Identity, PeersSection, rootbook_follower::auditor::Settings),
 }
 
 impl Prepared {
@@ -150,7 +150,11 @@ impl Prepared {
                     "`settings.history_days`: only an open auditor that holds every slice can keep history"
                 );
                 let key = SigningKey::from_seed(folder.key(folder::KEY)?.seed());
-                Self::Auditor(Identity { key, form }, settings)
+                Self::Auditor(
+                    Identity { key, form },
+                    config.peers.clone().unwrap_or_default(),
+                    settings,
+                )
             }
             (role, ..) => bail!("`role`: {role} cannot run as a node"),
         })
@@ -161,7 +165,7 @@ impl Prepared {
         match self {
             Self::Ledger(.., settings) | Self::Worker(settings) => Some(&mut settings.replica),
             Self::Prover(.., settings) => Some(&mut settings.replica),
-            Self::Auditor(_, settings) => Some(&mut settings.replica),
+            Self::Auditor(.., settings) => Some(&mut settings.replica),
             Self::Keeper(..) | Self::Relay(..) => None,
         }
     }
@@ -173,7 +177,7 @@ impl Prepared {
             Self::Prover(.., settings) => Value::try_from(settings),
             Self::Keeper(_, settings) => Value::try_from(settings),
             Self::Relay(_, settings) => Value::try_from(settings),
-            Self::Auditor(_, settings) => Value::try_from(settings),
+            Self::Auditor(.., settings) => Value::try_from(settings),
         };
         Ok(Table::from_iter([("settings".to_owned(), settings?)]))
     }
@@ -280,14 +284,16 @@ impl Prepared {
                 let history = history(&section)?;
                 relay::run(host, transport, history, trust, settings, shutdown).await?
             }
-            Self::Auditor(identity, settings) => {
+            Self::Auditor(identity, peers, settings) => {
+                let peers =
+                    peers.open(platform, folder).await.with_context(|| in_config(folder))?;
                 rootbook_migrate::move_own_history(platform, folder, &host).await?;
                 if identity.form == Form::Open {
                     let path = folder.file(reserves::RESERVES);
                     tokio::spawn(reserves::show(platform.clone(), path, host.metrics.clone()));
                 }
-                rootbook_follower::auditor::run(
-                    host, transport, trust, identity, settings, shutdown,
+                rootbook_follower::auditor::run_among(
+                    peers, host, transport, trust, identity, settings, shutdown,
                 )
                 .await?
             }

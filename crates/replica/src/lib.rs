@@ -51,7 +51,7 @@ pub use comparison::{AcceptedHeaders, Comparison};
 pub use follower::accepted_log::{add_stretch, ended_stretches, newest_accepted};
 pub use follower::{
     ACCEPTED_FILE, Accepted, AcceptedBatches, BatchTotals, EVIDENCE_FILE, Follower, NewestTotals,
-    Phase, Progress, accepted_sums,
+    Phase, Progress, accepted_sums, founded,
 };
 pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::{Blinders, Pieces};

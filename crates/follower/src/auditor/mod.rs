@@ -1,7 +1,7 @@
 //! Replays every batch, then cosigns it or halts with evidence.
 //!
 //! Replay, repair and the halt are the [`Follower`]'s. This module signs what it accepts, and keeps
-//! every feed server told. An auditor only dials out, and no feed server can hold it up.
+//! every feed server told. It only dials those, and none can hold it up. It may also watch its `peers`.
 
 mod addressees;
 mod backlog;
@@ -12,6 +12,7 @@ mod level;
 mod live_totals;
 mod outbox;
 mod own_history;
+mod peers;
 mod receipts;
 mod settings;
 mod totals_file;
@@ -23,6 +24,7 @@ use std::convert::Infallible;
 use std::future::ready;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use rootbook_archive::History;
 use rootbook_feed::{FeedClient, LiveTrust, ServedStore, Sources};
 use rootbook_io::Host;
@@ -36,6 +38,7 @@ use tokio_util::sync::CancellationToken;
 pub use header_ring::{check_headers, kept_header};
 use outbox::{MOST_UNSENT, Outbox};
 pub use own_history::HISTORY_FOLDER;
+pub use peers::{Board, Bulletin, PeerStanding, PeerState, Peers, STANDING_FILE, Standing};
 pub use settings::Settings;
 pub use totals_file::TOTALS_FILE;
 pub use totals_log::TotalsLogReader;
@@ -60,6 +63,19 @@ pub async fn run(
     settings: Settings,
     shutdown: CancellationToken,
 ) -> Result<(), Error> {
+    run_among(Peers::default(), host, transport, trust, identity, settings, shutdown).await
+}
+
+/// [`run`], for an auditor that watches others, or lets them watch it.
+pub async fn run_among(
+    peers: Peers,
+    host: Host,
+    transport: Transport,
+    trust: LiveTrust,
+    identity: Identity,
+    settings: Settings,
+    shutdown: CancellationToken,
+) -> Result<(), Error> {
     let Identity { key, form } = identity;
     match form {
         Form::Open => {
@@ -77,12 +93,22 @@ pub async fn run(
                 auditor.outbox.clone(),
                 beginning,
             )));
-            tokio::join!(auditor.run(shutdown.clone()), headers, totals, live, history, deltas);
+            let watching = auditor.watch(peers, shutdown.clone());
+            tokio::join!(
+                auditor.run(shutdown.clone()),
+                watching,
+                headers,
+                totals,
+                live,
+                history,
+                deltas
+            );
         }
         Form::Blind => {
-            let auditor = Auditor::<BlindRecord>::new(host, transport, trust, key, settings);
+            let mut auditor = Auditor::<BlindRecord>::new(host, transport, trust, key, settings);
             let headers = auditor.keep_headers();
-            tokio::join!(auditor.run(shutdown), headers);
+            let watching = auditor.watch(peers, shutdown.clone());
+            tokio::join!(auditor.run(shutdown), watching, headers);
         }
     }
     Ok(())
@@ -135,6 +161,15 @@ impl<R: StoredRecord> Auditor<R> {
 
     fn keep_headers(&self) -> impl Future<Output = ()> + use<R> {
         header_ring::keep(self.outbox.host.clone(), self.outbox.recent.clone())
+    }
+
+    fn watch(
+        &mut self,
+        peers: Peers,
+        shutdown: CancellationToken,
+    ) -> impl Future<Output = Option<()>> + use<R> {
+        let (outbox, halt) = (self.outbox.clone(), self.follower.accusations());
+        shutdown.run_until_cancelled_owned(async move { peers.run(&outbox, halt).await }.boxed())
     }
 
     pub async fn run(self, shutdown: CancellationToken) {

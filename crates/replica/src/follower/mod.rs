@@ -42,6 +42,7 @@ use outlet::Outlet;
 use pending::{Pending, Replayed};
 pub use progress::{NewestTotals, Phase, Progress};
 use relayed::KeptHeader;
+pub use relayed::founded;
 use short::ShortSlices;
 pub use sums::BatchTotals;
 pub use sums::{accepted_sums, check_sums};
@@ -82,6 +83,7 @@ pub struct Follower<R = OpenRecord> {
     next_look: Instant,
     /// Only an auditor has one.
     kept_header: Option<KeptHeader>,
+    accusations: Option<mpsc::Receiver<Evidence>>,
     owed_from: Option<Shared<BoxFuture<'static, Option<BatchNumber>>>>,
     short_slices: ShortSlices,
     running_sum: RunningSum,
@@ -130,6 +132,7 @@ impl<R: StoredRecord> Follower<R> {
             is_outdated,
             next_look,
             kept_header,
+            accusations: None,
             owed_from: None,
             short_slices,
             running_sum: RunningSum::default(),
@@ -197,6 +200,13 @@ impl<R: StoredRecord> Follower<R> {
         batches
     }
 
+    /// It halts at once on what is sent here, which must be [`founded`].
+    pub fn accusations(&mut self) -> mpsc::Sender<Evidence> {
+        let (sender, receiver) = mpsc::channel(1);
+        self.accusations = Some(receiver);
+        sender
+    }
+
     /// Follows until `shutdown`, and waits for it if it halts.
     ///
     /// `on_accepted` must not block. It hears first of the last hundred or so batches that earlier
@@ -248,13 +258,16 @@ impl<R: StoredRecord> Follower<R> {
             return self.restore_while_halted(&files).await;
         }
 
+        let mut accusations = self.accusations.take();
         loop {
+            let accused = OptionFuture::from(accusations.as_mut().map(mpsc::Receiver::recv));
             let relayed = OptionFuture::from(self.kept_header.map(|kept| {
                 let (host, feed) = (self.replica.host.clone(), self.feed.clone());
                 relayed::fault(host, feed, self.progress(), kept)
             }));
             let ended = tokio::select! {
                 biased;
+                Some(Some(evidence)) = accused => Ok(Err(Box::new(evidence).into())),
                 Some(evidence) = relayed => Ok(Err(Box::new(evidence).into())),
                 bytes = disk.evidence_arrives(self.replica.settings.upkeep_pause()) => Err(bytes),
                 ended = self.restore_and_follow(&mut files, &mut on_accepted) => Ok(ended),

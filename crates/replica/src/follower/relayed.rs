@@ -77,7 +77,7 @@ async fn evidence(
     let mut horizon = None;
     loop {
         let last = progress.borrow().accepted;
-        let founded = founded(host, feed, last).await;
+        let founded = founded(host, feed, last, feed.contradictions().await).await;
         if founded.is_empty() {
             horizon = None;
         } else if horizon.is_none() {
@@ -96,13 +96,15 @@ async fn evidence(
     }
 }
 
-async fn founded(
+/// Those of `shown` that an auditor whose newest header is `last` must halt on, whoever has shown them.
+pub async fn founded(
     host: &Host,
     feed: &FeedClient,
     last: Option<SignedHeader>,
+    shown: Vec<Evidence>,
 ) -> Vec<(Finding, Evidence)> {
     let mut founded = Vec::new();
-    for evidence in feed.contradictions().await {
+    for evidence in shown {
         let keyring = feed.keyring();
         let is_void = match &evidence {
             // Whoever signed this auditor's last header, the ledger has not gone on from it.

@@ -24,6 +24,8 @@ pub enum Auditor {
     Enrol(Enrol),
     /// Shut an auditor out. Receipts that it has cosigned still hold
     Revoke(Revoke),
+    /// Show an auditor's own position, and its peers'
+    Status(heads::Status),
     /// Print an auditor's last signed headers, for another auditor to compare
     Heads(heads::Show),
     /// Hold other people's headers against an auditor's own, and halt it on a fork
@@ -36,6 +38,7 @@ impl Auditor {
             Self::Keygen(keygen) => keygen.run(output),
             Self::Enrol(enrol) => enrol.run(output).await,
             Self::Revoke(revoke) => revoke.run(output).await,
+            Self::Status(status) => status.run(output),
             Self::Heads(show) => show.run(output),
             Self::Compare(compare) => compare.run(output).await,
         }

@@ -1,12 +1,12 @@
-//! `auditor heads` and `auditor compare`.
+//! `auditor status`, `auditor heads` and `auditor compare`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use rootbook_admin::{Compared, Heads};
-use rootbook_protocol::SignedHeader;
+use rootbook_admin::{AuditorStatus, Compared, Heads};
+use rootbook_protocol::{BatchNumber, SignedHeader};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -14,6 +14,46 @@ use crate::input::{MOST_HEADERS_MIB, headers_in, name_of, read_whole};
 use crate::not_known::NOT_KNOWN;
 use crate::output::{Output, counted};
 use crate::paths::DataFlag;
+
+#[derive(Args)]
+#[command(
+    after_long_help = "Auditors that watch each other catch a ledger that shows them two histories. In node.toml:
+  [peers]
+  listen = \"0.0.0.0:7400\"            # or publish = \"s3://BUCKET/PREFIX\"
+  watch.auditor-2 = \"https://audit.example\""
+)]
+pub struct Status {
+    /// The auditor's folder. It may be running
+    folder: PathBuf,
+    #[command(flatten)]
+    data: DataFlag,
+}
+
+impl Status {
+    pub fn run(self, output: Output) -> Result<ExitCode> {
+        let status = AuditorStatus::read(&self.folder, self.data.path())?;
+        let at = |batch: Option<BatchNumber>| {
+            batch.map_or("with no batch".into(), |batch| format!("at batch {batch}"))
+        };
+        let why =
+            |detail: &Option<String>| detail.as_ref().map_or(".".into(), |it| format!(": {it}."));
+        let AuditorStatus { name, state, batch, detail, peers, .. } = &status;
+        let mut lines = vec![format!("{name} is {state}, {}{}", at(*batch), why(detail))];
+        let width = peers.iter().map(|peer| peer.name.len()).max().unwrap_or(0);
+        for peer in peers {
+            let mut line = format!("  {:width$}  {:12}  {}", peer.name, peer.state, at(peer.batch));
+            line.extend(peer.halted.then_some(", halted"));
+            line.extend(peer.agreed.map(|batch| format!(", agreed up to batch {batch}")));
+            lines.push(line + &why(&peer.detail));
+        }
+        if peers.is_empty() {
+            lines.push(
+                "It watches no other auditor. `rootbook auditor status --help` says how.".into(),
+            );
+        }
+        output.print(&status, lines.join("\n"))
+    }
+}
 
 #[derive(Args)]
 pub struct Show {

@@ -40,6 +40,7 @@ mod nginx;
 mod notes;
 mod other_ledgers;
 mod out_of_reach;
+mod peers;
 mod proven_forks;
 mod released;
 mod replacing;
