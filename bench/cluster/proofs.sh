@@ -5,6 +5,7 @@
 #
 # Each LOAD is one generator's flags, and runs for SECONDS_EACH with skewed keys. One that begins with
 # `bare` goes to `bench bare`, on the first server's cores and with the answer size of the load before.
+# One that begins with `tokens` runs while links expire.
 #
 #   SERVERS    each proof server's cores, below USERS: "0-7", or "0-1 2-3 4-5 6-7"
 #   RANGES     how many key ranges they share out
@@ -48,7 +49,8 @@ all_busy_ms() {
 }
 
 for name in "$@"; do
-    flags=$name
+    flags=${name#tokens}
+    if [[ $name == tokens* ]]; then "$rootbook" links -c "$cluster" --last 1hour >/dev/null; fi
     mapfile -t timed < <(seq -f prover-%g ${#servers[@]})
     if [[ $name == bare* ]]; then
         flags="--bare https://$host:6999${name#bare}" timed=(bare)
@@ -77,4 +79,5 @@ for name in "$@"; do
             + " failed \(.failed_proofs + .errors) wrong \(.wrong)")
         + (.[1] | " root \(times("published")) cosigned \(times("cosigned"))")' \
         "$scratch/proofs" "$scratch/batches"
+    if [[ $name == tokens* ]]; then "$rootbook" links -c "$cluster" --last forever >/dev/null; fi
 done
