@@ -14,7 +14,7 @@ use rootbook_client::folder::membership::fetch_records;
 use rootbook_io::{Clock, Host, Lane, Retry};
 use rootbook_protocol::{DayKey, Digest, Tag, Token, TokenAnswer, TokenRequest};
 use rootbook_rpc::{Call, CallError, Peer, Refusal, Request, Response, Role, Route};
-use rootbook_rpc::{StatusCode, Transport, read_json, reply};
+use rootbook_rpc::{StatusCode, Transport, declared_bytes, read_json, reply};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -36,6 +36,7 @@ const AN_ASSET: Duration = Duration::from_micros(10);
 /// Timers are coarser than those, so a turn that comes late is made up for.
 const SLACK: Duration = Duration::from_millis(5);
 const QUESTIONS_AT_ONCE: usize = 128;
+const SMALL_BODY_BYTES: u64 = 2048;
 
 const GET_ANOTHER: &str = "sign in to the exchange and ask for a new one";
 
@@ -46,6 +47,8 @@ pub struct Tokens {
     clock: Arc<dyn Clock>,
     keys: watch::Sender<Keys>,
     questions: Gate,
+    /// Apart from those, since anybody can begin one.
+    large_bodies: Gate,
     next_turn: Mutex<Instant>,
     /// Counts the ledger nodes that have failed, so that the next call begins with another.
     failures: AtomicUsize,
@@ -58,6 +61,7 @@ impl Tokens {
             clock: host.clock.clone(),
             keys: watch::Sender::default(),
             questions: Gate::new(QUESTIONS_AT_ONCE, "requests for tokens"),
+            large_bodies: Gate::new(QUESTIONS_AT_ONCE, "large requests for tokens"),
             next_turn: Mutex::new(Instant::now()),
             failures: AtomicUsize::new(0),
         }
@@ -84,6 +88,8 @@ impl Tokens {
 
     /// `POST /v1/tokens`: a token for other assets of the same account, which ends no later.
     pub async fn answer(&self, request: Request) -> Result<Response, Refusal> {
+        let is_large = declared_bytes(&request).is_none_or(|bytes| bytes > SMALL_BODY_BYTES);
+        let _unread = is_large.then(|| self.large_bodies.enter()).transpose()?;
         let asked: TokenRequest = read_json(request, TokenRequest::MAX_BYTES).await?;
         asked.validate().map_err(Refusal::bad_request)?;
         let Some(last_ms) = self.transport.record_sync().links_last_ms() else {
