@@ -46,7 +46,14 @@ The link service always adds one, and servers ignore it until it counts. So the 
 
 ## What it costs
 
-It has not been measured yet.
+One proof server on 8 cores of an EPYC, flat out over TLS, with 20 million entries and batches closing. Each request has a new token, and every answer is checked. `bench/cluster/proofs.sh` ran the loads in turn, 6 s each, three times over.
+
+| The server's CPU, in µs | For ever | With tokens | Means differ by |
+|---|---|---|---|
+| A proof, in binary | 67.0, 61.6; 67.4, 62.9; 61.6, 63.1 | 63.5, 62.7; 65.1, 67.1; 69.2, 65.1 | 2.4%, and 7.7% in the worst of the three |
+| A page's whole check, in JSON on a new connection | 580, 600, 578 | 602, 584, 571 | Nothing, and 3.7% in the worst |
+
+The target was a tenth. The difference is no larger than that between runs. A token adds 336 characters to a link, and 20 for each asset. What `/v1/tokens` costs a ledger node has not been measured.
 
 ## What is left
 

@@ -29,8 +29,8 @@ const LEDGER_PATIENCE: Duration = Duration::from_millis(800);
 /// An issuer whose clock is further ahead would make links that last too long.
 const MOST_AHEAD_MS: u64 = 60_000;
 
-/// A question to a ledger node holds up this server's next for so long, which is over ten times what
-/// it costs that node. So no crowd delays a root.
+/// A question to a ledger node holds up this server's next for so long, so that no crowd takes the
+/// processors that roots need.
 const A_QUESTION: Duration = Duration::from_millis(1);
 const AN_ASSET: Duration = Duration::from_micros(10);
 /// Timers are coarser than those, so a turn that comes late is made up for.
