@@ -109,10 +109,9 @@ impl Cursor {
         if Instant::now() < self.paused_until {
             sleep_until(self.paused_until).await;
         }
-        let Manner { reader, extra, heartbeat, .. } = self.manner;
-        // Only auditors are far away, and readers of the plain feed may count heartbeats as seconds.
-        let chases =
-            mem::take(&mut self.has_just_sent) && reader.is_auditor() && extra != Extra::None;
+        let Manner { extra, heartbeat, .. } = self.manner;
+        // Readers of the plain feed may count heartbeats as seconds.
+        let chases = mem::take(&mut self.has_just_sent) && extra != Extra::None;
         let silence = if chases { CHASER.min(heartbeat) } else { heartbeat };
         let has_come = timeout(silence, self.source.archive.reached(self.next)).await.is_ok();
         if has_come && self.is_withheld() {
