@@ -16,6 +16,9 @@ const NOISE_MEMORY: Duration = Duration::from_secs(300);
 const MISTAKE_MEMORY: Duration = Duration::from_secs(3600);
 /// After an outage a node is starting, or TCP is recovering, so its silences are not the usual ones.
 const SETTLING: Duration = Duration::from_secs(2);
+/// Over a minute's worth.
+const DISTANCE_PINGS: usize = 4096;
+
 pub struct Links {
     settings: Settings,
     /// By voter id.
@@ -30,6 +33,8 @@ pub(super) struct Link {
     /// `None` without a connection.
     pub(super) report: Option<Report>,
     pub(super) round_trips: LeastTime,
+    /// The same over so long that load adds nothing.
+    pub(super) distance: LeastTime,
     /// How long a ping has waited. It is counted in this node's own ticks, so a stall of this node
     /// adds only one, and is not blamed on the other.
     pub(super) silence: Duration,
@@ -44,7 +49,16 @@ impl Link {
     pub(super) fn new() -> Self {
         let (report, round_trips, silence) = Default::default();
         let [noise, mistakes] = [NOISE_MEMORY, MISTAKE_MEMORY].map(RecentMax::new);
-        Self { report, round_trips, silence, noise, mistakes, last_outage: Instant::now() }
+        let distance = LeastTime::keeping(DISTANCE_PINGS);
+        Self {
+            report,
+            round_trips,
+            distance,
+            silence,
+            noise,
+            mistakes,
+            last_outage: Instant::now(),
+        }
     }
 
     pub(super) fn round_trip(&self) -> Duration {
@@ -105,8 +119,9 @@ impl Links {
         self.links.lock().get(&voter).is_some_and(|link| link.report.is_some())
     }
 
-    pub fn round_trip_to(&self, voter: u64) -> Option<Duration> {
-        self.links.lock().get(&voter)?.round_trips.settled()
+    /// A round trip with no queue on the way.
+    pub fn distance_to(&self, voter: u64) -> Option<Duration> {
+        self.links.lock().get(&voter)?.distance.settled()
     }
 
     /// To the farthest voter.

@@ -118,6 +118,7 @@ async fn ping(node: &Node, id: u64, peer: &Peer) -> io::Result<Infallible> {
             links.update(id, |link| {
                 if let Some(sent) = sent {
                     link.round_trips.note(sent.elapsed());
+                    link.distance.note(sent.elapsed());
                 }
                 link.end_silence(settings, own_term);
                 link.report = Some(report);

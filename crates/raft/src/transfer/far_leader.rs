@@ -24,6 +24,9 @@ const ROUNDS: u32 = ROUNDS_TO_A_MAJORITY + 2;
 /// A move must save both this and a [`LEAST_SHARE`]th of the way.
 const LEAST_GAIN: Duration = Duration::from_millis(5);
 const LEAST_SHARE: u32 = 10;
+/// Nodes that are nearer to each other are in one place. A leader's links are the busiest, so under load any
+/// such neighbour would seem better placed.
+const LEAST_APART: Duration = Duration::from_millis(3);
 const LOOK_EVERY: Duration = Duration::from_millis(530);
 /// Some follower must be nearer at this many looks in a row.
 const LOOKS: u32 = 10;
@@ -61,7 +64,7 @@ fn gain(own: Way, other: Way, apart: Duration) -> Option<Duration> {
     let gain = whole.checked_sub(to_other.saturating_add(other.onward))?;
     // No round trip can shorten by more than the nodes are apart, so any more is a busy machine's noise.
     let gain = gain.min(ROUNDS * apart);
-    (gain >= LEAST_GAIN.max(whole / LEAST_SHARE)).then_some(gain)
+    (apart >= LEAST_APART && gain >= LEAST_GAIN.max(whole / LEAST_SHARE)).then_some(gain)
 }
 
 /// The follower that would gain the most, with that gain.
@@ -82,7 +85,7 @@ async fn nearest(node: &Node, submitter: &SubmitterRoundTrips) -> Option<(Durati
         })?;
         let onward =
             ask(&node.transport.peer(name), HowFar, node.links.patience()).await.ok()??;
-        Some((gain(own, way(name, onward), node.links.round_trip_to(id)?)?, id))
+        Some((gain(own, way(name, onward), node.links.distance_to(id)?)?, id))
     });
     join_all(gains).await.into_iter().flatten().max()
 }
@@ -135,6 +138,7 @@ mod tests {
     #[test]
     fn the_lead_never_moves_to_a_neighbour() {
         assert_eq!(gain_ms((Some(3), 50), (Some(0), 36), 1), None);
+        assert_eq!(gain_ms((Some(9), 30), (Some(2), 12), 2), None);
     }
 
     #[test]
