@@ -17,8 +17,6 @@ use super::reading::{Reading, Subscription};
 use super::{FeedError, Sources, heads, hedge, race};
 
 const FAR_BEHIND_BATCHES: u64 = 16;
-/// A batch of this many groups, by default 4 MiB, takes one connection more than a round trip.
-const WINDOW_GROUPS: u64 = 16;
 /// New connections take a second to find their windows, so the streams change only for a lasting cause:
 /// this many batches in a row that are larger than a window, or smaller than three quarters of one.
 const LARGE_IN_A_ROW: u32 = 2;
@@ -33,7 +31,7 @@ pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> Feed
     if client.1 != Sources::FeedServers || ranges.len() == 1 {
         return read(subscription, &whole).await;
     }
-    let window = WINDOW_GROUPS * client.0.settings.check_bytes as u64;
+    let window = client.window_bytes();
     loop {
         let mut small_wanted = tokio::select! {
             biased;
@@ -42,6 +40,7 @@ pub(super) async fn run(subscription: &Subscription, main: &StreamState) -> Feed
             () = until_far_behind(subscription, main) => 0,
         };
         reached!("feed: a follower catches up over several streams");
+        main.progress.lock().last_batch_bytes /= ranges.len() as u64;
         let at = merger.last().header.batch;
         let others = Vec::from_iter(ranges[1..].iter().map(|_| StreamState::at(at)));
         let streams = Vec::from_iter(ranges.iter().copied().zip([main].into_iter().chain(&others)));

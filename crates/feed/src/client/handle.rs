@@ -19,6 +19,8 @@ use super::{FeedError, Miss, Sources};
 use crate::calls::CACHED_ONLY;
 use crate::{ClientSettings, Failures, LiveTrust};
 
+/// By default 4 MiB, which is Linux's usual send buffer.
+const WINDOW_GROUPS: u64 = 16;
 const PAUSE_A_SOURCE: Duration = Duration::from_millis(230);
 /// The longest is within the time for which an idle connection is kept.
 const MEASURING_PAUSES: RangeInclusive<Duration> =
@@ -242,6 +244,11 @@ impl FeedClient {
             Some(Role::Ledger | Role::Worker | Role::Relay) => call.header(CACHED_ONLY, "1"),
             _ => call,
         }
+    }
+
+    /// A larger batch takes one distant connection more than a round trip.
+    pub(super) fn window_bytes(&self) -> u64 {
+        WINDOW_GROUPS * self.0.settings.check_bytes as u64
     }
 
     pub(super) fn stall(&self) -> Duration {

@@ -3,6 +3,9 @@
 //! Leaving a source is costly, so the [probe](super::probe) takes a second or more to decide on it.
 //! Meanwhile a second stream keeps the batches on time. It starts when another source has had a
 //! batch for longer than the first usually needs, and ends when the first is on time again.
+//!
+//! Where several streams share out the slices, the links may be full, and second copies would make every
+//! batch later still. So only one that has all but stopped is hedged, and for one batch at a time.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,6 +26,8 @@ use super::{FeedClient, Miss};
 
 /// A follower that is further behind is catching up, which a second copy would only slow.
 const MOST_BATCHES_BEHIND: u64 = 4;
+/// One of several streams has all but stopped if it brings its last share over this while it is waited for.
+const TRICKLE: u64 = 8;
 /// What is taken for usual at first, since a new connection is slow.
 const FIRST_LATENESS: Duration = Duration::from_millis(250);
 /// What is usual is the median of this many batches. Stalls come in runs, so one must not blunt the hedge
@@ -46,6 +51,7 @@ pub(super) async fn run(
     mut heads: watch::Receiver<Heads>,
 ) -> Evidence {
     let least = Duration::from_millis(subscription.client.0.settings.hedge_ms);
+    let is_one_of_many = range != subscription.merger.range;
     let mut told = None;
     let mut second = Box::pin(Fuse::terminated());
     let mut times = VecDeque::from([FIRST_LATENESS; TIMES_KEPT]);
@@ -61,7 +67,7 @@ pub(super) async fn run(
                     start.send_replace(Some(source));
                 }
             };
-            time_arrival(subscription, main, batch, patience, hedge).await
+            time_arrival(subscription, main, is_one_of_many, batch, patience, hedge).await
         });
         let arrival = loop {
             tokio::select! {
@@ -75,7 +81,7 @@ pub(super) async fn run(
                 arrival = &mut timing => break arrival,
             }
         };
-        if let Arrival::Timed(_, true) | Arrival::FarBehind = arrival {
+        if is_one_of_many || matches!(arrival, Arrival::Timed(_, true) | Arrival::FarBehind) {
             second.set(Fuse::terminated());
         }
         if let Arrival::Timed(took, _) = arrival {
@@ -89,6 +95,7 @@ pub(super) async fn run(
 async fn time_arrival(
     Subscription { merger, client, .. }: &Subscription,
     main: &StreamState,
+    is_one_of_many: bool,
     batch: BatchNumber,
     patience: Duration,
     hedge: impl FnOnce(),
@@ -104,7 +111,8 @@ async fn time_arrival(
         }
         let progress = main.progress.lock();
         // A very large batch is late from any source, though its bytes come as fast as ever.
-        let is_flowing = progress.total_bytes - before > progress.last_batch_bytes;
+        let least_bytes = progress.last_batch_bytes / if is_one_of_many { TRICKLE } else { 1 };
+        let is_flowing = progress.total_bytes - before > least_bytes;
         if !is_flowing && !progress.is_waiting() && !merger.is_full() {
             break;
         }

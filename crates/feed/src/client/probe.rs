@@ -221,10 +221,12 @@ impl ProbeHistory {
     }
 }
 
-/// Advises the reader when to move. Ends only on a fork.
+/// Advises the reader when to move, which `is_one_of_many` if others read the rest of the slices. Ends
+/// only on a fork.
 pub(super) async fn run(
     client: &FeedClient,
     StreamState { progress, advised, stays_until, .. }: &StreamState,
+    is_one_of_many: bool,
 ) -> Evidence {
     let period = Duration::from_millis(client.0.settings.probe_ms.max(1));
     let mut ticks = interval(period);
@@ -270,6 +272,10 @@ pub(super) async fn run(
             tracing::info!(source = current.name(), "a source of the feed lags");
             heads.iter().find(|(_, head)| *head == elsewhere)
         } else if *stays_until.lock() > Some(Instant::now()) {
+            None
+        } else if is_one_of_many && history.level_probes < FORGETTING_PROBES {
+            // Each shun changes whose source is its own. All the streams would follow, and send their
+            // bytes twice over links that are full.
             None
         } else {
             // Going back to its own source keeps the followers spread, and off the ledger nodes.

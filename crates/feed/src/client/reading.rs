@@ -11,15 +11,15 @@ use futures::future::pending;
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_io::trace::Stage;
-use rootbook_protocol::{AssetList, Encoded, Evidence, Form, FrameKind, LinkError, Published};
-use rootbook_protocol::{SignedHeader, SliceRange};
+use rootbook_protocol::{AssetList, BatchNumber, Encoded, Evidence, Form, FrameKind, LinkError};
+use rootbook_protocol::{Published, SignedHeader, SliceRange};
 use rootbook_rpc::{CallError, Peer, Route};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::handle::Round;
 use super::merger::{Merger, Slice};
 use super::probe::{self, Activity, Lag, Progress, StreamState};
-use super::{FeedClient, FeedError, Miss, expect};
+use super::{FeedClient, FeedError, Miss, Sources, expect};
 use crate::frames::{Extra, Frames, head_in, malformed};
 use crate::short::MAX_SHORT_BYTES;
 use crate::{Batch, Inserts};
@@ -47,6 +47,8 @@ pub(super) struct Reading<'a> {
     range: SliceRange,
     /// The batch that the connection is reading on from.
     last: SignedHeader,
+    /// The last batch in the middle of which it has moved.
+    dropped: Option<BatchNumber>,
     state: &'a StreamState,
     progress: &'a Mutex<Progress>,
 }
@@ -74,16 +76,20 @@ impl<'a> Reading<'a> {
     ) -> Self {
         let Subscription { ref client, form, extra, ref merger } = *subscription;
         let (last, progress) = (merger.last(), &state.progress);
-        Self { client, form, extra, merger, range, last, state, progress }
+        Self { client, form, extra, merger, range, last, dropped: None, state, progress }
     }
 
     pub(super) async fn run(mut self) -> FeedError {
-        let probe = probe::run(self.client, self.state);
+        let probe = probe::run(self.client, self.state, self.is_one_of_many());
         tokio::select! {
             biased;
             error = self.read_any() => error,
             evidence = probe => FeedError::Contradiction(evidence),
         }
+    }
+
+    fn is_one_of_many(&self) -> bool {
+        self.range != self.merger.range
     }
 
     async fn read_any(&mut self) -> FeedError {
@@ -138,7 +144,17 @@ impl<'a> Reading<'a> {
             reached!("feed: a follower goes back to its own source");
             let state = &StreamState::at(last.header.batch);
             let progress = &state.progress;
-            let mut old = Reading { client, form, extra, merger, range, last, state, progress };
+            let mut old = Reading {
+                client,
+                form,
+                extra,
+                merger,
+                range,
+                last,
+                dropped: None,
+                state,
+                progress,
+            };
             let level = async {
                 main.finished(last.header.batch + 1).await;
                 while !main.has_finished(merger.last().header.batch) {
@@ -173,7 +189,10 @@ impl<'a> Reading<'a> {
     async fn read_on(&mut self, mut connection: Connection) -> Result<Move, Miss> {
         loop {
             if let Some(to) = self.take_advice(|lag| lag.is_none()) {
-                return Ok(Move { to, from: Some(connection) });
+                // A near source finds its window sooner than a large batch could come twice.
+                let is_large = self.progress.lock().last_batch_bytes > self.client.window_bytes();
+                let overlaps = self.client.1 == Sources::FeedServers || !is_large;
+                return Ok(Move { to, from: overlaps.then_some(connection) });
             }
             let Connection { source, frames, assets, inserts } = &mut connection;
             // Moving between batches wastes no bytes, so even a follower that moves at every such
@@ -205,16 +224,16 @@ impl<'a> Reading<'a> {
         }
     }
 
-    fn take_advice(&self, is_heeded: fn(Option<Lag>) -> bool) -> Option<Peer> {
+    fn take_advice(&self, is_heeded: impl Fn(Option<Lag>) -> bool) -> Option<Peer> {
         let advice = self.progress.lock().advice.take_if(|advice| is_heeded(advice.lag))?;
         let has_come =
             matches!(advice.lag, Some(Lag::Outrun(batch)) if batch <= self.last.header.batch);
         (!has_come).then_some(advice.better)
     }
 
-    async fn advice(&self, is_heeded: fn(Option<Lag>) -> bool) -> Peer {
+    async fn advice(&self, is_heeded: impl Fn(Option<Lag>) -> bool) -> Peer {
         loop {
-            if let Some(better) = self.take_advice(is_heeded) {
+            if let Some(better) = self.take_advice(&is_heeded) {
                 return better;
             }
             self.state.advised.notified().await;
@@ -289,9 +308,18 @@ impl<'a> Reading<'a> {
         let (mut group, mut group_bytes, mut batch_bytes) = (Vec::new(), 0, 0);
         let (mut waiting, mut waiting_bytes) = (VecDeque::new(), 0);
         for slice in self.range.slices() {
+            // One stream that trickles holds up all the others. It gives up under half of its share, and
+            // only once, so it still gets somewhere.
+            let may_drop = self.is_one_of_many()
+                && self.dropped != Some(published.batch())
+                && 2 * slice <= self.range.first() + self.range.last();
+            let is_heeded = |lag| lag == Some(Lag::Slowed) || may_drop && lag == Some(Lag::Behind);
             let (kind, bytes) = tokio::select! {
                 biased;
-                better = self.advice(|lag| lag == Some(Lag::Slowed)) => return Ok(Some(better)),
+                better = self.advice(is_heeded) => {
+                    self.dropped = Some(published.batch());
+                    return Ok(Some(better));
+                }
                 frame = next_part(frames) => frame?,
             };
             self.progress.lock().receive(bytes.len());

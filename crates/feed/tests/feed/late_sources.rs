@@ -236,3 +236,27 @@ async fn a_stall_does_not_put_off_the_hedge_against_the_next() {
     let took = worst(23, 23).await;
     assert!(took <= Duration::from_millis(110), "{took:?}");
 }
+
+/// With every relay's link full, hedges and moves once had auditors receive twice what they replayed.
+#[tokio::test(start_paused = true)]
+async fn several_streams_that_are_all_too_slow_fetch_little_twice() {
+    let (mut cluster, chain) = (Cluster::new(2, 0), Chain::sized(BatchNumber(70), 5, 40));
+    cluster.settings.client.check_bytes = 2000;
+    let home = cluster.feed_server("ledger-1", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let other = cluster.feed_server("ledger-2", &chain, BatchNumber(0)..=BatchNumber(0)).await;
+    let mut follower = follow(&cluster, &chain, BatchNumber(0));
+    let sent = || home.conduct.lock().sent_bytes + other.conduct.lock().sent_bytes;
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(1)..=BatchNumber(10)).await;
+    let before = sent();
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(11)..=BatchNumber(20)).await;
+    let usual = (sent() - before) / 10;
+
+    // A stream then takes 600 ms over its share.
+    for source in [&home, &other] {
+        source.conduct.lock().delay_per_chunk = Duration::from_millis(60);
+    }
+    let before = sent();
+    worst_delay([&home, &other], &mut follower, &chain, BatchNumber(21)..=BatchNumber(70)).await;
+    let each = (sent() - before) / 50;
+    assert!(each < usual * 5 / 4, "{each} against {usual}");
+}
