@@ -11,7 +11,6 @@ use crate::Work;
 use crate::rpc::messages::Cost;
 
 const BATCHES_KEPT: usize = 16;
-const LATEST_BATCHES: usize = 8;
 /// Leading may itself be what made a node slow. So it goes on reporting what it cost then, and the
 /// lead comes back only from a node that is much slower again.
 const MEMORY: Duration = Duration::from_secs(600);
@@ -34,24 +33,13 @@ impl Costs {
     }
 
     fn median_work(&self) -> Option<Work> {
-        self.ranked_work(BATCHES_KEPT, BATCHES_KEPT / 2)
-    }
-
-    /// The least total of the last few batches, and their median delay.
-    pub fn best_work_of_late(&self) -> Option<Work> {
-        self.ranked_work(LATEST_BATCHES, 0)
-    }
-
-    fn ranked_work(&self, batches: usize, rank_of_total: usize) -> Option<Work> {
         let work = self.work.lock();
-        let nth = |rank, part: fn(&Work) -> Duration| {
-            let mut times = Vec::from_iter(work.iter().take(batches).map(part));
-            *times.select_nth_unstable(rank).1
+        let median = |part: fn(&Work) -> Duration| {
+            let mut times = Vec::from_iter(work.iter().map(part));
+            *times.select_nth_unstable(BATCHES_KEPT / 2).1
         };
-        (work.len() >= batches).then(|| Work {
-            total: nth(rank_of_total, |it| it.total),
-            delay: nth(batches / 2, |it| it.delay),
-        })
+        (work.len() == BATCHES_KEPT)
+            .then(|| Work { total: median(|it| it.total), delay: median(|it| it.delay) })
     }
 
     /// Called when this node gives up the lead for being slow.

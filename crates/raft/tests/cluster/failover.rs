@@ -200,41 +200,6 @@ async fn the_lead_leaves_a_slow_processor_and_comes_to_rest_if_leading_is_what_i
     assert_eq!(work(120, 50, true).await, 2);
 }
 
-/// A streamed batch leaves little work for its close, and a leader with a third of its cores was kept
-/// because it cost each root under 5 ms.
-#[tokio::test(start_paused = true)]
-async fn the_lead_leaves_a_machine_that_is_slow_at_every_batch_but_not_a_busy_one() {
-    let mut cluster = Cluster::new(3, 0).await;
-    let first = settled(&mut cluster).await;
-    let term = cluster.status(first).term;
-    let batch = async |usual: Duration, times_slower: u32| {
-        for (node, process) in cluster.processes() {
-            let times = if node == first { times_slower } else { 1 };
-            process.log.note_work(Work { total: times * usual, delay: times * 2 * MS });
-            process.log.note_root();
-        }
-        pause(100).await;
-        let after_the_root = cluster.status(first).term;
-        pause(400).await;
-        assert_eq!(cluster.status(first).term, after_the_root, "it moved between two roots");
-        after_the_root.0 - term.0
-    };
-    for _ in 0..40 {
-        assert_eq!(batch(MS / 10, 3).await, 0, "tiny batches show nothing");
-    }
-    for times_slower in
-        [[1; 16].to_vec(), [3, 3, 3, 3, 3, 3, 1].repeat(10), [1; 16].to_vec()].concat()
-    {
-        assert_eq!(batch(40 * MS, times_slower).await, 0);
-    }
-    for _ in 0..11 {
-        batch(40 * MS, 3).await;
-    }
-    for times_slower in [[3; 50], [1; 50]].concat() {
-        assert_eq!(batch(40 * MS, times_slower).await, 1);
-    }
-}
-
 /// A vote once had 3 s for the voter's sync and the round trip together.
 #[tokio::test(start_paused = true)]
 async fn a_leader_is_elected_at_the_longest_round_trips_and_syncs_together() {
