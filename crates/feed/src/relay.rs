@@ -364,7 +364,12 @@ impl Relay {
         let head = self.archive.head().map(|head| head.signed.header);
         let heard =
             self.ledgers.newest_seen().map_or(BatchNumber::GENESIS, |signed| signed.header.batch);
-        let (state, detail) = match (self.upstream.lock().clone(), head) {
+        let upstream = self.upstream.lock().clone();
+        let source = match &upstream {
+            Upstream::Following(source) => Some(source.to_string()),
+            _ => None,
+        };
+        let (state, detail) = match (upstream, head) {
             (Upstream::Halted, _) => {
                 (State::Halted, "the ledger signed a contradiction: see data/evidence".into())
             }
@@ -388,6 +393,7 @@ impl Relay {
             root: head.map(|head| head.post_root.to_hex()),
             id: head.map(|head| head.id),
             time_ms: head.map(|head| head.time_ms),
+            source,
             detail: self.archive.trouble().or(accusation).or(Some(detail)),
             ..NodeStatus::new(&self.name, Role::Relay, state)
         }

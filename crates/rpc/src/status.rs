@@ -56,6 +56,9 @@ pub struct NodeStatus {
     /// From a server with a tree: the rows in a batch that its memory is shared out for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub largest_batch: Option<u64>,
+    /// From a relay: the feed server that it reads.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
     pub leader: bool,
     /// Why the node is in its state, for people.
     pub detail: Option<String>,
@@ -103,6 +106,7 @@ impl NodeStatus {
             stored: None,
             stored_id: None,
             largest_batch: None,
+            source: None,
             leader: false,
             detail: None,
             rejected: None,

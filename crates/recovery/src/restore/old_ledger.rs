@@ -114,13 +114,10 @@ impl Restore<'_> {
         let mut retry = Retry::every(RETRY_PAUSE).within(self.restoring.patience);
         // One that reads another relay is ready for as long as that runs, and shows nothing.
         let roster = self.cluster.roster()?;
-        let reads_a_relay = |detail: &str| {
-            let source = detail.strip_prefix("following ").and_then(|it| it.split(',').next());
-            source.and_then(|name| roster.named(name)).is_some_and(|it| it.role == Role::Relay)
-        };
+        let is_relay = |name: &str| roster.named(name).is_some_and(|it| it.role == Role::Relay);
         let is_fed = |node: &&NodeStatus| {
             (node.role, node.state) == (Role::Relay, State::Ready)
-                && !node.detail.as_deref().is_some_and(reads_a_relay)
+                && !node.source.as_deref().is_some_and(is_relay)
         };
         while let Some(relay) = self.gather(newest).await?.positions.iter().find(is_fed) {
             ensure!(
