@@ -13,7 +13,7 @@ use rootbook_recovery::{OldAnchor, Recovery};
 use serde_json::{Map, Value, json};
 
 use super::ClusterFlag;
-use crate::logging::show_history_warnings;
+use crate::logging::show_warnings;
 use crate::output::Output;
 
 #[derive(Subcommand)]
@@ -42,7 +42,7 @@ pub struct Found {
 impl Anchor {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let Self::Found(Found { cluster, places, lost, lacks, gone }) = self;
-        show_history_warnings();
+        show_warnings();
         let old = match lacks {
             Some(slot) => OldAnchor::Lacking(slot),
             None if lost => OldAnchor::Lost,

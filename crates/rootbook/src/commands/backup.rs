@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{ClusterFlag, NotationFlag};
 use crate::input::{name_of, read_some_headers};
-use crate::logging::show_history_warnings;
+use crate::logging::show_warnings;
 use crate::output::{Output, counted, time};
 use crate::paths::FolderOrBucket;
 
@@ -82,7 +82,7 @@ pub struct Backup {
 
 impl Backup {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        show_history_warnings();
+        show_warnings();
         let Some(cluster) = self.cluster.as_ref().filter(|_| !self.verify) else {
             let trust = match (&self.trust, &self.cluster) {
                 (Some(path), _) => Some(read_trust_with_retired_keys(path)?),
@@ -196,7 +196,7 @@ pub struct Restore {
 
 impl Restore {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        show_history_warnings();
+        show_warnings();
         let cluster = Recovery::open(&self.cluster.path)?;
         let mut restoring = Restoring {
             backup: self.backup.clone(),

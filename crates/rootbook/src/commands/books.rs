@@ -16,7 +16,7 @@ use serde_json::json;
 use super::NotationFlag;
 use super::past::ClosedAtFlag;
 use crate::input::in_file;
-use crate::logging::show_history_warnings;
+use crate::logging::show_warnings;
 use crate::output::{Output, counted, note};
 use crate::paths::DataFlag;
 
@@ -41,7 +41,7 @@ pub struct Init {
 
 impl Init {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        show_history_warnings();
+        show_warnings();
         let secret = self.secret_file.as_deref().map(read_secret).transpose()?;
         let (needs_genesis, has_hosts) = (self.plan.no_data, !self.plan.hosts.is_empty());
         let is_split = self.plan.ledger_ranges > 1;

@@ -8,7 +8,7 @@ use clap::Args;
 use rootbook_recovery::Damage;
 
 use super::threads::on_this_thread;
-use crate::logging::show_history_warnings;
+use crate::logging::show_warnings;
 use crate::not_known::NOT_KNOWN;
 use crate::output::{Output, counted};
 use crate::paths::DataFlag;
@@ -36,7 +36,7 @@ pub struct Check {
 impl Check {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         let checked = if self.store {
-            show_history_warnings();
+            show_warnings();
             on_this_thread(rootbook_recovery::check_store(&self.path))?
         } else {
             on_this_thread(rootbook_recovery::check(&self.path, self.data.path()))?

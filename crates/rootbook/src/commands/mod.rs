@@ -90,6 +90,7 @@ impl ClusterFlag {
         needs: Needs<'_>,
         change: impl AsyncFnOnce(&Control) -> Result<T>,
     ) -> Result<T> {
+        crate::logging::show_warnings();
         let cluster = self.control()?;
         let warned = cluster.layout_warnings();
         let (changed, unreached) = cluster.change_if(needs, change).await?;
