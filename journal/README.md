@@ -130,6 +130,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A key for each job, and one name for each auditor](separate-keys.md)
 - [A key for administration](admin-key.md)
 - [The control record](control-record.md)
+- [Shutting a key out while the anchor is away](shut-outs.md)
 - [Keys that no operator copies](joining.md)
 - [A node's keys apart from its data](keys-and-data.md)
 - [Monitoring](monitoring.md)

@@ -14,6 +14,7 @@ It names the digest of the one before, and its signatures are on its exact text,
 | It is signed by a signer of the record before. | The record says who did what. `control log` words each change from what differs, so no author describes their own. |
 | A new ledger key is also signed for by a signing key in force, or by one that such a key has handed over to. | Trust files now spread by themselves, so the thief of an administrator's key could otherwise have every node believe his headers. |
 | No retirement or revocation is undone. | This was a guard against old copies, which read every folder in reach. |
+| Only a key in `unmarked` may be called not stolen, and that list only shrinks. | Earlier releases did not say why they revoked a key, and in a trust file that looks like a theft. Record 0 lists those keys. Allowing it for any key needs no field, but then a theft that was declared could be taken back. |
 | If the record before says so, two people sign a lower demand, a new cosigner, a looser limit, an unpin, a shorter retention or a change of signers. | A new cosigner counts, since enough auditors of one's own meet any demand. Revoking needs one person, since it may be urgent. |
 
 The first signer is the authority, under the name `admin`, so a cluster has no new key to lose. Once two people are needed that name goes, since everybody who can run a command has its key, and would count twice.
@@ -34,8 +35,7 @@ A change of members therefore logs nothing, and interrupts no open batch. `limit
 
 - **Any one ledger node claims the name for the command,** so the operator's machine needs no keys to the store. With none in reach the command claims it itself.
 - **A folder anchor stands in for no silent node,** as in the commit, since a copy of the cluster folder has a copy of it. It takes one ledger node's word, or most of them running from that folder.
-- **While the anchor is away,** a record that only shuts keys out is handed out if most ledger nodes answer that they cannot reach it either. That worked before, and a stolen key cannot wait.
-  Only a node that has read the anchor since it started answers so, since a tester undid a revocation that was made while all were down.
+- **While the anchor is away,** keys can still be shut out. [That has a decision of its own](shut-outs.md), since the first way undid revocations.
 - **A node takes no record from the anchor that shuts it out.** At first it did, and the simulator's old site then exited after a restore, where it should halt at the marker and say why.
 - **A new or shortened anchor is refilled** oldest first, by `anchor found`, by each ledger node and before each claim. An old copy then finds its number taken.
 
@@ -50,40 +50,26 @@ Each ledger node reads the anchor twice in five seconds, for a record whose auth
 - **An auditor follows only if its folder has a record.** `init` and `join` give it one. Any other member with none takes a chain that its own `ca.pem` has signed and its own trust file allows, which is the whole upgrade step.
 - **An edit of `trust.json` by hand** is set aside, and the command fails once and names `control apply`. A warning alone would have passed over a demand that its editor took to be in force.
 - **A member that knows no server's present key** fetches records from any whose certificate its `ca.pem` passes, and asks it nothing else. Records verify themselves. Without that, `certificates renew` locked out all who were not connected.
+- **A roster counts on the authority's word only while the authority is a signer.** Before, one person with `admin/` could admit a member, and the next record took that in under its own author's name.
+  A roster that only drops keys still counts, since a member with a full disk can keep no record. A ledger node whose folder was put back is offered a roster by a server that it does not know, and fetches the records from that server.
+  Letting strangers offer records would be simpler, but anybody who reached the port could then have it check 19,000 signatures a call.
+- **`renew` stops after its first step while an auditor runs that gives no version.** One of 0.3.0 fetches no roster, and was cut off at its next connection. Later releases do fetch it, but nothing tells them apart.
+- **A server that refuses a record says so in a header of its status,** which `status` shows. Comparing numbers would need no state, but all servers may refuse alike. A command fails if half of the ledger nodes answer and do not take its record.
 - **A change that takes two records cannot wait for a second person,** since the first would be in force meanwhile. Where two are needed, `enrol` refuses to raise the demand, and `control apply` does that afterwards.
 
-## Fixes that are not yet confirmed
+## How it was tested
 
-[A tester found ten faults](runs/control-record-tested.md). The first four tests below passed once, on a build from before the last rebase. **No script has been run on the fixes**, so every line and script stays in the known issues.
-First run the whole suite, clippy, the simulator's scenarios, and each script with its control. Then delete the scripts that pass, with their lines and the manual's warnings.
-
-| Script | Change | Test |
-|---|---|---|
-| `renew-locks-out-the-submitter` | Records are fetched by the authority alone. The desk and auditors of 0.3.0 still need `roster.toml`, and `renew` says so. | `out_of_reach::members_that_slept…` |
-| `used-token-works-again…` | The token names its anchor. | `out_of_reach::a_used_token…` |
-| `applied-group-demand…` | Any higher demand, or a lost group, keeps the earlier file. | `choosing_trust::a_demand_on_a_group…` |
-| `unsigned-proposal-stops-receipts` | It is refused before any record. The script expects a proposal, so it will be unclear. | `two_people` |
-| `one-person-uses-an-unpin-order-again` | A pin catches up first. | none |
-| `rival-record-undoes-a-revocation` | Narrowed: see item 8 below. No weakening passes for urgent, unless beside a revocation. | rpc's `a_lower_demand_passes…`, for the second half, not yet compiled |
-| `killed-join…`, `damaged-record…`, `server-that-refuses…` | The claim is kept, `control log` fails, and a first record is not held against the server's own auditors. `status` still shows no server that refuses records. | none |
-| `joined-node-cannot-be-moved` | Not fixed. Only the message is better. | none |
-
-The simulator failed on two seeds. Both were read from their logs, and neither was replayed with its fix, which for the first was not even compiled.
-
-- **28 with `--workers`:** a `move` was not confirmed, and the simulated operator did not repeat it as the message says. It now does. The folder gets its new key before the record is ordered, so the node cannot start in between.
-- **12 with `--members`:** the record of an unconfirmed `add` reached the anchor late, and the new node's folder never got a roster. Any later change now gives it one. That this is why no batch was saved is a guess.
-
-`an_old_site_runs_on_after_a_restore` failed before the record landed, and its fix has not been seen to pass either.
+[A tester found ten faults](runs/control-record-tested.md), and each now has a test.
 
 ## What is left, in order
 
-1. **Pins and the retention are still confirmed by `promises.rs`,** the second hand-made quorum. The record only says who ordered them, once people have keys of their own, and a ledger node refuses an unpin or a shorter retention that two have not signed.
-   To delete the quorum, give each order a name beside the anchor in a sequence of its own, since pins are too many for records of 20 kB, and have each edition of the policy cite the last that it includes.
-2. **A member still takes a later roster on the authority's signature alone.** That is how servers of `76499c28` and Raft's recovery learn of one. So two people guard the trust file and the history, but one can admit a member, and the next record takes that in under its own author's name.
-3. **The roster's comments** still carry the former ledger nodes, the former delegates, the next keys and the announced trust file. Make them fields, and keep only the ancestors and the retired keys in the export.
-4. **`old_copies.rs` guards only the first record** of an upgraded cluster. Move it to `migrate`, and have `upgrade` make that record. `data/papers/` can then go, since the records have every roster and trust file.
-5. **The 300 ms offers of a later roster** can go once a ledger node reads the anchor's records before it passes the rollback check.
+1. **Pins and the retention are still confirmed by `promises.rs`,** the second hand-made quorum. The record only says who ordered them, once people have keys of their own.
+   The plan was to give each order a name beside the anchor. That would not do: the quorum is for a store that went back, and by default the anchor goes back with it. Only the nodes' disks then know of a pin, so most must be heard before anything expires, whatever they hold. It can go only where the anchor is apart, which would be a second way and not one less.
+2. **The exchange's own folders are still copied** when their keys or the authority change, if `submit`, the desk or the monitor runs on another machine. They have no port, so they would have to ask for a certificate.
+3. **The roster's comments** still carry the former ledger nodes, the former delegates, the next keys and the announced trust file. `76499c28` wrote most of them, so their reader must stay for the first record, and fields would be a second home until then.
+4. **`old_copies.rs` guards only the first record** of an upgraded cluster. Clusters of `19374bec` and `76499c28` never run `upgrade`, so that cannot make the record for it.
+5. **The 300 ms offers of a later roster** can go once a ledger node reads the anchor's records before it passes the rollback check, and then only with an outside anchor.
 6. **The store's address and the most rows** are still in each `node.toml`.
-7. **Most refusals are still prose.** `Refused` has those of the record, and `ControlRefusal` those of its rules.
-8. **A record that was handed out while the anchor was away can get a rival,** if a second administrator reaches the anchor but no ledger node before those do. Nodes then keep the first, and the next command says which file to remove.
-9. **`control sign --show` names what changes, and not to what,** for limits and groups.
+7. **Most refusals are still prose.** No decision in the product reads one, but the simulated operator matches five.
+8. **A server that refuses records raises no alert.** Only `status` and the commands say so.
+9. **Two records can still have one number if the anchor is lost or put back,** and an old copy of the cluster folder reaches it before any ledger node has refilled it. The nodes then keep their own, and the next command says which file to remove.

@@ -34,8 +34,9 @@ So **a node's first key is not made on its machine.** Whoever has both the used 
 - `join` keeps the random number of its claim in `DIR.joining` until it has finished, so that a repeat after a kill passes for the same machine.
 - A ledger node's token has a signature by the signing key in force, and only then does a peer give it that key and the secret.
 - The token carries `ca.pem` and the digest of its control record, so the newcomer believes no server on first sight.
+- `move` gives a token if the node's folder is not in reach. The new machine then starts with the default settings and no data.
 - An auditor makes its own key, as ever. Its token holds no secret, and only fetches the public files.
 
 ## Not done
 
-`move` and `--workers` still write a folder to copy. A node with a read-only folder must be given its keys as files. No command destroys an old signing key on the nodes.
+`--workers` and `ledger split` still write a folder to copy. A node with a read-only folder must be given its keys as files. No command destroys an old signing key on the nodes.

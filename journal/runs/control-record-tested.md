@@ -5,7 +5,7 @@ Unless a line says otherwise, `c` had no node's folder, and `submit` ran from a 
 
 ## What failed
 
-Each has a script, whose control passes, and a line in [Known issues](../../docs/known-issues.md).
+Each had a script, whose control passed. All are fixed, and have tests in `crates/rootbook/tests`.
 
 | Trial | Seen |
 |---|---|
@@ -62,5 +62,7 @@ These were read, and not run.
 | `signing_key` | Nearly. Only the ledger crate's own test now shows that `use` is refused while a ledger node lacks the key. |
 | `backup`, `rotation` | No. `restore` no longer says what to copy to a server that takes no record, and two refusals in a change of authority are not tested. |
 | Those on majorities in `shut_out` | No, by design. A revocation that most ledger nodes have not taken now exits 0 with a warning. |
+
+`backup`, `rotation` and `shut_out` have since got those refusals back, for a server that takes no record. One that is down no longer fails a change, since it reads the anchor when it starts.
 
 The new `out_of_reach` submits from `c` itself, which is why it does not see the first fault above.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rootbook_protocol::{BatchId, BatchNumber};
-use rootbook_rpc::{Member, NodeStatus, Peer, Role, Route, State, Transport};
+use rootbook_rpc::{
+    CallError, Member, NodeStatus, Peer, REFUSED_RECORD_HEADER, Role, Route, State, Transport,
+};
 use serde::{Deserialize, Serialize};
 
 /// All nodes are asked at once, so this bounds the whole survey.
@@ -140,10 +142,19 @@ fn note_lag(node: &mut NodeStatus, newest: Option<BatchNumber>) {
 }
 
 async fn ask(transport: &Transport, member: &Member) -> NodeStatus {
-    match transport.peer(&member.name).get(Route::Status.path()).timeout(TIMEOUT).json().await {
-        Ok(status) => NodeStatus { name: member.name.clone(), role: member.role, ..status },
-        Err(error) => down(member, error.to_string()),
-    }
+    let asked = async {
+        let reply =
+            transport.peer(&member.name).get(Route::Status.path()).timeout(TIMEOUT).send().await?;
+        let refused = reply.headers().get(REFUSED_RECORD_HEADER);
+        let refused = refused.and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+        let mut status: NodeStatus = reply.json().await?;
+        if let Some(number) = refused {
+            let rest = status.detail.map_or(String::new(), |it| format!("; {it}"));
+            status.detail = Some(format!("it refuses control record {number}: see its log{rest}"));
+        }
+        Ok::<_, CallError>(NodeStatus { name: member.name.clone(), role: member.role, ..status })
+    };
+    asked.await.unwrap_or_else(|error| down(member, error.to_string()))
 }
 
 fn reported(auditor: &Member, reports: &[Report], age: Duration) -> NodeStatus {

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::Control;
 use crate::membership::{ask_for_later, fetch_records, is_from_another_key, servers};
-use crate::records::ANCHOR_PATIENCE;
+use crate::records::{ANCHOR_PATIENCE, ANSWER_PATIENCE};
 
 /// What the servers have said.
 pub(crate) struct Heard {
@@ -59,6 +59,13 @@ impl Control {
         let (replies, chains): (Vec<_>, _) =
             join_all(servers.iter().map(ask)).await.into_iter().unzip();
         self.take_longest(chains);
+        let answering = servers.iter().zip(&replies).filter(|(_, reply)| reply.is_ok());
+        let shut_outs = answering.map(|(server, _)| server.shut_outs(ANSWER_PATIENCE));
+        for record in join_all(shut_outs).await.into_iter().flatten().flatten() {
+            if let Err(error) = folder.take_shut_out(&record, Role::Exchange) {
+                tracing::warn!("a server's shut-out is not taken: {error:#}");
+            }
+        }
 
         let authorities = folder.authorities()?;
         let is_any_running = replies.iter().any(|it| !it.as_ref().is_err_and(is_silence));
@@ -73,9 +80,15 @@ impl Control {
         let heard = Heard { rosters: rosters.collect(), is_any_running };
         // An earlier release makes no record of its changes.
         let own = folder.signed_roster()?;
-        let later = heard.rosters.values().flatten().filter(|it| it.follows(&own));
+        let counts = self.takes_rosters_alone()?;
+        let later = heard.rosters.values().flatten().filter(|it| counts && it.follows(&own));
         later.max_by_key(|it| it.number).map_or(Ok(()), |newest| folder.advance_roster(newest))?;
         self.require_unrecorded_roster_current(&heard).map(|()| heard)
+    }
+
+    /// Whether a roster counts that the authority has signed, and no record has.
+    pub fn takes_rosters_alone(&self) -> Result<bool> {
+        Ok(self.records().newest()?.is_none_or(|newest| newest.lets_authority_sign()))
     }
 
     /// A server whose records are refused must not be able to hold up its own removal.

@@ -42,31 +42,38 @@ impl Control {
             }
         }
         let Some(newest) = self.records().newest()? else { return Ok(()) };
-        let edition = SignedRoster::of(&newest)?;
-        if !exchange.signed_roster().is_ok_and(|own| own.follows(&edition)) {
+        let records = self.records();
+        let in_force = records.in_force(&newest);
+        let edition = SignedRoster::read(&in_force.roster_file)?;
+        // The next record would take a later roster in, under its own author's name.
+        let is_current = |own: SignedRoster| match newest.lets_authority_sign() {
+            true => own.follows(&edition),
+            false => own.text == edition.text,
+        };
+        if !exchange.signed_roster().is_ok_and(is_current) {
             exchange.write_roster(&edition)?;
         }
-        exchange.export_authorities(newest.record())?;
+        exchange.export_authorities(&in_force)?;
         // The record of an `add` that was not confirmed may have reached the anchor all the same.
         for (member, folder) in self.members_here(newest.roster())? {
             if folder.has(folder::CONFIG)? && !folder.has(folder::ROSTER)? {
-                folder.give_records(&self.records(), &newest, member.role)?;
+                folder.give_records(&records, &newest, member.role)?;
             }
         }
         let own = read_trust(&self.top().file(folder::TRUST)).ok();
-        if own.as_ref() == Some(&published(newest.record())?) {
+        if own.as_ref() == Some(&published(&in_force)?) {
             return Ok(());
         }
-        let records = self.records();
-        let mut earlier = (0..newest.number()).rev().filter_map(|number| records.get(number));
+        let earlier = (0..=newest.number()).rev().filter_map(|number| records.get(number));
+        let mut earlier = earlier.chain(records.shut_outs().into_iter().map(|it| it.record));
         if earlier.any(|it| published(it.record()).ok() == own) {
-            return self.write_top(newest.record());
+            return self.write_top(&in_force);
         }
         let aside = self.top().file(SET_ASIDE);
         files::replace(&aside, std::fs::read(self.top().file(folder::TRUST))?, Readers::Anyone)?;
-        self.write_top(newest.record())?;
+        self.write_top(&in_force)?;
         // Going on would pass over a demand that its editor takes to be in force.
-        let is_an_edit = own.is_some_and(|own| keys_of(&own) == keys_of(&newest.record().trust));
+        let is_an_edit = own.is_some_and(|own| keys_of(&own) == keys_of(&in_force.trust));
         ensure!(!is_an_edit, Refused::EditedTrust { aside });
         tracing::warn!("trust.json was old or damaged, and is now in {}", aside.display());
         Ok(())
@@ -76,14 +83,15 @@ impl Control {
     pub(crate) fn write_record(&self, signed: &SignedRecord) -> Result<()> {
         self.folder(EXCHANGE).add_record(signed)?;
         reached!("roster: only the exchange has the new one");
-        for (member, folder) in self.members_here(signed.roster())? {
+        let in_force = self.records().in_force(signed);
+        for (member, folder) in self.members_here(&self.roster()?)? {
             // An outside auditor is sent three files from here, and follows no record unless it asks to.
             match folder.follows_records(member.role)? || folder.has(folder::CONFIG)? {
                 true => folder.give_records(&self.records(), signed, member.role)?,
-                false => write_files(&folder, signed.record())?,
+                false => write_files(&folder, &in_force)?,
             }
         }
-        self.write_top(signed.record())
+        self.write_top(&in_force)
     }
 
     /// For a cluster that has no anchor yet, and so no record. The top trust file follows the members',

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use rootbook_protocol::{Digest, Trust};
+use rootbook_protocol::{Auditor, Digest, Form, Requirement, Trust};
 use rootbook_rpc::{HistoryOrder, Roster, SignedRecord};
 use serde::Serialize;
 
@@ -126,20 +126,38 @@ fn of_trust(old: &Trust, new: &Trust) -> Vec<String> {
     for now in new.auditors.iter().filter(|now| !old.auditors.contains(now)) {
         let was = old.auditors.iter().find(|was| was.key == now.key);
         what.push(match (was, now.last_batch) {
-            (None, _) => format!("lets {} cosign with the key {}", now.name, now.key),
+            (None, _) => format!("lets {} cosign with the key {}", terms_of(now), now.key),
             (Some(was), Some(last)) if was.last_batch != now.last_batch => {
                 format!("revokes the key {} of {} after batch {last}", now.key, now.name)
             }
-            (Some(_), _) => format!("changes the terms of {}", now.name),
+            (Some(was), _) if was.is_withdrawn() != now.is_withdrawn() => {
+                let word = if now.is_withdrawn() { "stolen" } else { "not stolen" };
+                format!("calls the key {} of {} {word}", now.key, now.name)
+            }
+            (Some(was), _) => format!(
+                "changes the terms of the key {}, from {} to {}",
+                now.key,
+                terms_of(was),
+                terms_of(now)
+            ),
         });
     }
     if old.require != new.require {
-        let demand = |trust: &Trust| trust.demand().unwrap_or(0);
-        what.push(format!(
-            "changes the demands, from {} cosigners to {}",
-            demand(old),
-            demand(new)
-        ));
+        what.push(format!("changes the demand from {} to {}", demand_of(old), demand_of(new)));
     }
     what
+}
+
+fn terms_of(auditor: &Auditor) -> String {
+    let form = if auditor.form == Form::Open { "open" } else { "blind" };
+    format!("{} ({form}, groups {:?})", auditor.name, auditor.groups)
+}
+
+fn demand_of(trust: &Trust) -> String {
+    let one = |it: &Requirement| {
+        let form = if it.open { " open" } else { "" };
+        let group = it.group.as_ref().map_or(String::new(), |group| format!(" in {group:?}"));
+        format!("{}{form}{group}", it.at_least)
+    };
+    format!("[{}] cosigners", Vec::from_iter(trust.require.iter().map(one)).join(", "))
 }

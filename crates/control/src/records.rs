@@ -10,17 +10,17 @@ use rootbook_admin::cluster::{AUTHORITY_KEY, EXCHANGE};
 use rootbook_client::folder::{Records, SignedRoster};
 use rootbook_io::{Retry, reached};
 use rootbook_ledger::{AnchorError, Content};
-use rootbook_protocol::{Digest, SigningKey, Trust};
+use rootbook_protocol::{Digest, PublicKey, SigningKey, Trust};
 use rootbook_rpc::{
-    ADMIN, BatchRules, CallError, ControlRecord, Peer, Role, Roster, Route, SignedRecord, Signer,
-    StatusCode,
+    ADMIN, BatchRules, CallError, ControlRecord, Peer, Role, Roster, Route, ShutOut, SignedRecord,
+    Signer, StatusCode,
 };
 use tokio::time::timeout;
 
 use crate::{Control, Refused};
 
 /// An offer is answered after a sync.
-const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const ANSWER_PATIENCE: Duration = Duration::from_secs(3);
 /// A proposal is answered after a few requests to the anchor.
 const PROPOSAL_PATIENCE: Duration = Duration::from_secs(6);
 pub(crate) const ANCHOR_PATIENCE: Duration = Duration::from_secs(20);
@@ -43,6 +43,7 @@ impl Draft {
             && (&old.trust, &old.authorities) == (&new.trust, &new.authorities)
             && (&old.signers, old.needs_two) == (&new.signers, new.needs_two)
             && old.links_last_ms == new.links_last_ms
+            && old.unmarked == new.unmarked
             && new.order.is_none_or(|order| old.order == Some(order))
             && rules_of(Some(newest)) == self.rules)
     }
@@ -57,9 +58,17 @@ impl Control {
     /// With the retired signing keys. `trust.json` counts only until there is a record.
     pub fn trust(&self) -> Result<Trust> {
         match self.records().newest()? {
-            Some(newest) => Ok(newest.record().trust.clone()),
+            Some(newest) => Ok(self.records().in_force(&newest).trust),
             None => self.top().trust(),
         }
+    }
+
+    /// The auditors' keys that an earlier release revoked, with no word yet on whether they leaked.
+    pub(crate) fn unmarked(&self) -> Result<Vec<PublicKey>> {
+        if let Some(newest) = self.records().newest()? {
+            return Ok(newest.record().unmarked.clone());
+        }
+        Ok(self.trust()?.auditors.iter().filter(|it| it.is_withdrawn()).map(|it| it.key).collect())
     }
 
     /// By the newest record that any server has.
@@ -99,6 +108,8 @@ impl Control {
             Some(record) => self.authorities_after(&record.authorities)?,
             None => self.authorities_after(&self.folder(EXCHANGE).authorities()?)?,
         };
+        let mut unmarked = self.unmarked()?;
+        unmarked.retain(|key| trust.auditors.iter().any(|it| it.key == *key && it.is_withdrawn()));
         let record = ControlRecord {
             version: ControlRecord::VERSION,
             number: before.map_or(0, |it| it.number + 1),
@@ -108,6 +119,7 @@ impl Control {
             signers: self.signers_after(before, &authorities)?,
             authorities,
             trust: trust.clone(),
+            unmarked,
             handover: None,
             order: None,
             links_last_ms: before.and_then(|it| it.links_last_ms),
@@ -167,7 +179,14 @@ impl Control {
     }
 
     pub(crate) async fn put_in_force(&self, signed: &SignedRecord) -> Result<()> {
-        let ordered = self.order(signed).await?;
+        let Some(ordered) = self.order(signed).await? else {
+            reached!("control: a key is shut out while the anchor is away");
+            tracing::warn!(
+                "the anchor is away, so the ledger nodes will put this change there later"
+            );
+            self.folder(EXCHANGE).take_shut_out(signed, Role::Exchange)?;
+            return self.write_record(&self.records().newest()?.context("its records have gone")?);
+        };
         if ordered.digest() != signed.digest() {
             self.folder(EXCHANGE).take_records(&[ordered], Role::Exchange)?;
             bail!(Refused::Overtaken);
@@ -176,8 +195,8 @@ impl Control {
         self.write_record(&ordered)
     }
 
-    /// Gives the record that has that number from now on.
-    async fn order(&self, signed: &SignedRecord) -> Result<SignedRecord> {
+    /// Gives the record that has that number from now on, or `None` for a [`ShutOut`] that must not wait.
+    async fn order(&self, signed: &SignedRecord) -> Result<Option<SignedRecord>> {
         let nodes = self.transport()?.peers(Role::Ledger);
         let propose = async |node: &Peer| {
             let call = node.post_json(Route::ProposeRecord.path(), signed).repeatable();
@@ -185,30 +204,24 @@ impl Control {
         };
         let mut answers = FuturesUnordered::from_iter(nodes.iter().map(propose));
         let mut causes = Vec::new();
-        let mut without_anchor = 0;
+        let mut is_anchor_away = false;
         while let Some((name, answer)) = answers.next().await {
             match answer {
-                Ok(ordered) => return Ok(ordered),
+                Ok(ordered) => return Ok(Some(ordered)),
                 Err(error) => {
-                    without_anchor +=
-                        usize::from(error.status() == Some(StatusCode::SERVICE_UNAVAILABLE));
+                    is_anchor_away |= error.status() == Some(StatusCode::SERVICE_UNAVAILABLE);
                     causes.push(format!("{name}: {error}"));
                 }
             }
         }
-        // A stolen key must not wait for the anchor. These nodes know of no rival, and anchor this one when they can.
-        let is_urgent = self.records().newest()?.is_some_and(|it| signed.only_shuts_out(&it));
-        if is_urgent && 2 * without_anchor > nodes.len() {
-            reached!("control: a key is shut out while the anchor is away");
-            tracing::warn!(
-                "the anchor is away, so the ledger nodes will put this change there later"
-            );
-            return Ok(signed.clone());
+        let newest = self.records().newest()?;
+        if is_anchor_away && newest.is_some_and(|it| ShutOut::of(signed, &it).is_some()) {
+            return Ok(None);
         }
         let forced = timeout(ANCHOR_PATIENCE, self.force(signed)).await;
         let forced = forced.unwrap_or_else(|_| Err(anyhow!("the anchor does not answer")));
         causes.sort();
-        forced.context(Refused::Unanchored { causes: causes.join("; ") })
+        forced.map(Some).context(Refused::Unanchored { causes: causes.join("; ") })
     }
 
     async fn force(&self, signed: &SignedRecord) -> Result<SignedRecord> {
@@ -250,7 +263,7 @@ fn rules_of(record: Option<&SignedRecord>) -> BatchRules {
     record.and_then(SignedRecord::rules).map(|rules| (**rules).clone()).unwrap_or_default()
 }
 
-/// Gives a server the records that it lacks.
+/// Gives a server the records that it lacks, and then the shut-outs.
 pub(crate) async fn push_records(server: &Peer, held: &Records) -> Result<(), CallError> {
     let mut page = Vec::new();
     loop {
@@ -261,7 +274,11 @@ pub(crate) async fn push_records(server: &Peer, held: &Records) -> Result<(), Ca
         }
         page = held.page(due);
         if page.is_empty() {
-            return Ok(());
+            break;
         }
     }
+    for shut_out in held.shut_outs() {
+        server.offer_shut_out(&shut_out.record, ANSWER_PATIENCE).await?;
+    }
+    Ok(())
 }

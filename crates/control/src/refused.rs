@@ -14,6 +14,14 @@ pub enum Refused {
         "the change is not confirmed, so run this again. No ledger node has put it in the anchor ({causes}), and nor can this machine"
     )]
     Unanchored { causes: String },
+    /// Half of the ledger nodes or more, which run.
+    #[error(
+        "the change is recorded, but {by} did not take it: see `rootbook status`, and run this again"
+    )]
+    NotTaken { by: String },
+    /// The next keys are listed, and none is in use yet.
+    #[error("the change is begun. {} may fetch no roster, and would then reach no server: send each exchange/roster.toml, and run this again", auditors.join(", "))]
+    RosterByHand { auditors: Vec<String> },
     /// A folder anchor stands in for no silent node, since it may be a copy.
     #[error("nothing is changed, since this folder may be out of date, and there is no word from {}", silent.join(", "))]
     OutOfTouch { silent: Vec<String> },

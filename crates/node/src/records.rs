@@ -1,8 +1,6 @@
-//! A ledger node's part in the control record: it orders the next in the anchor, takes up one that was
-//! put there without it, and keeps them all in the store.
+//! A ledger node's part in the control record: it orders the next in the anchor, even one that had to
+//! wait for that, takes up one that was put there without it, and keeps them all in the store.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -22,23 +20,21 @@ const COMPARE_EVERY: Duration = Duration::from_secs(30);
 pub async fn keep(held: Records, anchor: AnchoredRecords, history: History, transport: Transport) {
     let sync = transport.record_sync();
     let mut proposals = sync.proposals.open();
-    let has_read_anchor = AtomicBool::new(false);
     let ordering = async {
         while let Some((proposed, reply)) = proposals.recv().await {
             let ordered = timeout(PATIENCE, order(&held, &anchor, &transport, proposed)).await;
-            let ordered =
-                ordered.unwrap_or_else(|_| Err(Refusal::unavailable("the anchor is silent")));
-            // 503 says that this node knows of no rival, and one may have been forced while it was down.
-            _ = reply.send(ordered.map_err(|refusal| match has_read_anchor.load(Relaxed) {
-                true => refusal,
-                false => Refusal::new(StatusCode::CONFLICT, refusal.message),
-            }));
+            _ = reply.send(
+                ordered.unwrap_or_else(|_| Err(Refusal::unavailable("the anchor is silent"))),
+            );
         }
     };
     let anchoring = whenever_due(&transport, LOOK_EVERY, "anchor", || async {
         take_later(&anchor, &transport).await?;
-        has_read_anchor.store(true, Relaxed);
-        anchor.refill(&held).await
+        anchor.refill(&held).await?;
+        if let Some(next) = sync.newest().and_then(|newest| held.next_shut_out(&newest)) {
+            order(&held, &anchor, &transport, next).await?;
+        }
+        Ok(())
     });
     let storing = whenever_due(&transport, COMPARE_EVERY, "store", || async {
         match sync.newest() {

@@ -19,7 +19,7 @@ pub async fn trust(platform: Arc<dyn Platform>, folder: Folder, trust: watch::Se
     let records = folder.records();
     on_change_of(
         platform,
-        move || (contents(&files), records.numbers().ok()),
+        move || (contents(&files), records.file_names().ok()),
         move || {
             let (old, new) = (trust.borrow().clone(), folder.trust()?);
             ensure!(new.ledger == old.ledger, "{} is for another ledger", folder::TRUST);

@@ -517,9 +517,16 @@ impl Restore<'_> {
                 return Ok(witnesses);
             }
             reached!("restore: waits for witnesses");
+            let refuses = witnesses.awaited.0.values().any(|why| *why == Why::RefusesOurKey);
+            let advice = match refuses {
+                true => {
+                    "Copy ca.pem and each control-N.json from exchange/ to a server that has not taken the new roster. "
+                }
+                false => "",
+            };
             ensure!(
                 is_worth_waiting && retry.again().await,
-                "{}. Any of them may have held a later header. Start what is down, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer. If none of them has a later header, add --absent {}",
+                "{}. Any of them may have held a later header. {advice}Start what is down, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer. If none of them has a later header, add --absent {}",
                 witnesses.awaited,
                 Vec::from_iter(witnesses.awaited.0.keys().cloned()).join(",")
             );

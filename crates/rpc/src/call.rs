@@ -308,8 +308,31 @@ impl Peer {
         first: u64,
         patience: Duration,
     ) -> Result<Vec<SignedRecord>, CallError> {
-        let call = self.get(&format!("{}?from={first}", Route::Records.path())).timeout(patience);
-        let page = call.bytes(MAX_RECORDS_BYTES).await?;
+        let path = format!("{}?from={first}", Route::Records.path());
+        self.records_at(&path, MAX_RECORDS_BYTES, patience).await
+    }
+
+    /// Those that the anchor has yet to order. They are checked as little.
+    pub async fn shut_outs(&self, patience: Duration) -> Result<Vec<SignedRecord>, CallError> {
+        self.records_at(Route::ShutOuts.path(), JSON_LIMIT_BYTES, patience).await
+    }
+
+    pub async fn offer_shut_out(
+        &self,
+        record: &SignedRecord,
+        patience: Duration,
+    ) -> Result<(), CallError> {
+        let call = self.post_json(Route::OfferShutOut.path(), record).repeatable();
+        call.timeout(patience).send().await.map(drop)
+    }
+
+    async fn records_at(
+        &self,
+        path: &str,
+        limit: usize,
+        patience: Duration,
+    ) -> Result<Vec<SignedRecord>, CallError> {
+        let page = self.get(path).timeout(patience).bytes(limit).await?;
         serde_json::from_slice(&page).map_err(|error| CallError::Malformed(error.to_string()))
     }
 

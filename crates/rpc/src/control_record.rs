@@ -3,6 +3,7 @@
 //! Each names the one before it, and is signed by those whom that one allows. So whoever believes one
 //! can check the next with no other word. `journal/control-record.md` has the design.
 
+mod shut_out;
 mod succession;
 
 use std::sync::Arc;
@@ -12,8 +13,9 @@ use rootbook_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::shut_out::ShutOut;
 pub use self::succession::{ControlRefusal, Weakening};
-use crate::{BatchRules, Roster};
+use crate::{ADMIN, BatchRules, Roster};
 
 /// All else that a signing key signs begins with `RB`, and an authority's certificates with 0x30.
 const PURPOSE: &[u8] = b"rootbook control record\0";
@@ -34,6 +36,10 @@ pub struct ControlRecord {
     pub authorities: String,
     /// With the retired signing keys.
     pub trust: Trust,
+    /// Auditors' keys that were revoked before record 0, with no word since on whether they leaked.
+    /// They count as stolen, and are the only ones that a later record may call not stolen.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unmarked: Vec<PublicKey>,
     /// In a record that lists a new signing key: the header by which the one before handed over to it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub handover: Option<SignedHeader>,
@@ -200,6 +206,11 @@ impl SignedRecord {
     /// It leaves out the signatures, so a second signer changes no record's place in the chain.
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    /// Whether the authority's key alone can make the next. If not, nor does a roster count on its word.
+    pub fn lets_authority_sign(&self) -> bool {
+        self.record.signers.iter().any(|signer| signer.name == ADMIN)
     }
 
     pub fn is_signed_by(&self, key: PublicKey) -> bool {

@@ -63,12 +63,13 @@ pub use call::{Call, CallError, Reply};
 pub use certificates::{Authority, CredentialError, Credentials, NodeKey};
 pub use connection::{Limits, upgrade};
 pub use control_record::{
-    ControlRecord, ControlRefusal, HistoryOrder, SignedRecord, Signer, UnreadableRecord, Weakening,
+    ControlRecord, ControlRefusal, HistoryOrder, ShutOut, SignedRecord, Signer, UnreadableRecord,
+    Weakening,
 };
 pub use http::{Method, StatusCode, header};
 pub use peer::Peer;
 pub use public::{Exposure, PublicCertificate, PublicServer};
-pub use record_sync::{Asked, Counter, RECORD_PAGE_BYTES, RecordSync};
+pub use record_sync::{Asked, Counter, RECORD_PAGE_BYTES, REFUSED_RECORD_HEADER, RecordSync};
 pub use refusal::Refusal;
 pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
 pub use roster::{ADMIN, APPROVER, BACKUP, DESK, MONITOR, Member, Part, Role, Roster, RosterError};

@@ -13,6 +13,9 @@ use crate::{Refusal, Request, Response, Role, Route, SignedRecord, query, read_j
 pub const RECORD_PAGE_BYTES: usize = 1 << 20;
 pub(crate) const MAX_RECORDS_BYTES: usize = RECORD_PAGE_BYTES + 2 * SignedRecord::MAX_BYTES;
 
+/// With a server's status: the number of a control record that it has not kept.
+pub const REFUSED_RECORD_HEADER: &str = "rootbook-refused-record";
+
 /// A question, and where to answer it.
 pub type Asked<Q, A> = (Q, oneshot::Sender<Result<A, Refusal>>);
 
@@ -45,10 +48,14 @@ pub struct RecordSync {
     newest: watch::Sender<Option<SignedRecord>>,
     /// The newest's, or 0. Every proof reads it, and so takes no lock.
     links_last_ms: AtomicU64,
+    unordered: Mutex<Vec<SignedRecord>>,
+    refused: Mutex<Option<u64>>,
     /// For a page of records, from a number on.
     pub pages: Counter<u64, Vec<SignedRecord>>,
     /// Answered once those that follow the newest are saved, with the number that is due next.
     pub offers: Counter<Vec<SignedRecord>, u64>,
+    /// For the record of a [`ShutOut`](crate::ShutOut). Answered once that is saved and in force.
+    pub shut_outs: Counter<SignedRecord, ()>,
     /// Says whether a record may come next, and saves nothing.
     pub checks: Counter<SignedRecord, ()>,
     /// On a ledger node. Answered with the record that has that number in the anchor, which may be a rival.
@@ -75,6 +82,28 @@ impl RecordSync {
         Some(self.links_last_ms.load(Ordering::Acquire)).filter(|&ms| ms > 0)
     }
 
+    /// The records of the shut-outs that are in force here, and that the chain lacks.
+    pub fn unordered(&self) -> Vec<SignedRecord> {
+        self.unordered.lock().clone()
+    }
+
+    pub fn show_unordered(&self, records: Vec<SignedRecord>) {
+        *self.unordered.lock() = records;
+    }
+
+    /// It was given the record that is due, and has not kept it.
+    pub fn note_refusal(&self) {
+        *self.refused.lock() = Some(self.due());
+    }
+
+    /// Has the answer to a call for the status say so, for as long as that record is due.
+    pub(crate) fn with_refusal(&self, mut status: Response) -> Response {
+        if let Some(number) = self.refused.lock().filter(|number| *number == self.due()) {
+            status.headers_mut().insert(REFUSED_RECORD_HEADER, number.into());
+        }
+        status
+    }
+
     /// The number of the first record that this member lacks.
     pub fn due(&self) -> u64 {
         self.newest.borrow().as_ref().map_or(0, |newest| newest.number() + 1)
@@ -86,17 +115,21 @@ impl RecordSync {
         caller: Role,
         request: Request,
     ) -> Result<Response, Refusal> {
+        let give = |mut records: Vec<SignedRecord>| {
+            if caller.is_auditor() {
+                records = records.into_iter().map(SignedRecord::for_auditors).collect();
+            }
+            Ok(reply::json(&records))
+        };
         match route {
-            Route::Records => {
-                let from = query(request.uri(), "from")?.unwrap_or(0);
-                let mut page = Vec::new();
-                if from < self.due() {
-                    page = self.pages.ask(from).await?;
-                }
-                if caller.is_auditor() {
-                    page = page.into_iter().map(SignedRecord::for_auditors).collect();
-                }
-                Ok(reply::json(&page))
+            Route::Records => match query(request.uri(), "from")?.unwrap_or(0) {
+                from if from < self.due() => give(self.pages.ask(from).await?),
+                _ => give(Vec::new()),
+            },
+            Route::ShutOuts => give(self.unordered()),
+            Route::OfferShutOut => {
+                let offered = read_json(request, SignedRecord::MAX_BYTES).await?;
+                self.shut_outs.ask(offered).await.map(|()| reply::empty())
             }
             Route::OfferRecords => {
                 let offered = read_json(request, MAX_RECORDS_BYTES).await?;

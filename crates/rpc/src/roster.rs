@@ -233,6 +233,14 @@ impl Roster {
         left
     }
 
+    /// The keys that this lacks, if that is all that it changes in `before`.
+    pub fn keys_dropped_from(&self, before: &Self) -> Option<Vec<[u8; 32]>> {
+        let listed =
+            before.members.iter().flat_map(|it| [Some(it.key), before.second_key(&it.name)]);
+        let gone = Vec::from_iter(listed.flatten().filter(|key| self.admit(key).is_none()));
+        (before.without_keys(&gone) == *self).then_some(gone)
+    }
+
     /// The member that may use `key`, with that as its `key`.
     pub fn admit(&self, key: &[u8; 32]) -> Option<Member> {
         let holder = self.members.iter().find(|member| self.may_use(member, key))?;

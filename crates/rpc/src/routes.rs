@@ -155,6 +155,10 @@ routes! {
     OfferRecords: POST "/v1/control" => EXCHANGE;
     /// Has a ledger node claim a signed control record's number in the anchor
     ProposeRecord: POST "/v1/control-proposal" => EXCHANGE;
+    /// Records that shut keys out, and that the anchor has yet to order
+    ShutOuts: GET "/v1/shut-outs" => ROLES | MONITOR_KEY | BACKUP_KEY;
+    /// Offers one of those
+    OfferShutOut: POST "/v1/shut-outs" => ROLES & !AUDITORS;
     /// Has a server make its next TLS key, and gives the public half
     NextKey: POST "/v1/keys/next" => ADMIN_KEY;
     /// Gives a server the certificate of its next key, which it then uses

@@ -177,7 +177,11 @@ where
             Route::Roster | Route::OfferRoster => {
                 self.transport.roster_sync().answer(request).await
             }
-            Route::Records | Route::OfferRecords | Route::ProposeRecord => {
+            Route::Records
+            | Route::OfferRecords
+            | Route::ProposeRecord
+            | Route::ShutOuts
+            | Route::OfferShutOut => {
                 self.transport.record_sync().answer(route, caller.role, request).await
             }
             Route::NextKey | Route::Certificate | Route::NextSigningKey => {
@@ -187,6 +191,10 @@ where
             Route::Trace => traces::answer(tracer, &request),
             Route::Readiness => vitals.answer(Probe::Readiness).await,
             Route::Metrics => vitals.answer(Probe::Metrics).await,
+            Route::Status => {
+                let status = (self.handler)(caller.clone(), request).await?;
+                Ok(self.transport.record_sync().with_refusal(status))
+            }
             _ => (self.handler)(caller.clone(), request).await,
         }
     }

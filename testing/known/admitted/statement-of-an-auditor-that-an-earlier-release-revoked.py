@@ -1,5 +1,5 @@
 """Release 2124f31e (ROOTBOOK_2124F31E) replaces an open auditor, whose key never leaked, and the ledger is upgraded. In the control,
-today's program replaces it after the upgrade. With --by-hand, the manual's edit follows the upgrade."""
+today's program replaces it after the upgrade. With --marked, the manual's command follows the upgrade."""
 import lib
 from lib import *
 
@@ -27,12 +27,7 @@ def trial():
         need(wait(lambda: run("dismiss", "-c", s.c, "next") and run("outcome", "-c", s.c, "--id", 1).returncode == 0, 60), "the ledger does not start")
         if CONTROL:
             must(*replace)
-        elif "--by-hand" in sys.argv:
-            trust, roster = json.loads((s.c / "trust.json").read_text()), s.c / "exchange/roster.toml"
-            trust["auditors"][0]["groups"] = ["retired-not-stolen"]
-            for path in [s.c / "trust.json", *s.c.glob("*/trust.json")]:
-                path.write_text(json.dumps(trust))
-            roster.write_text("".join(line for line in roster.read_text().splitlines(True) if not line.startswith("# trust file")))
+        elif "--marked" in sys.argv:
             must("auditor", "revoke", "-c", s.c, "--name", "auditor-1", "--last-batch", 1, "--not-stolen")
         if (done := run("verify", totals, "--trust", s.c)).returncode:
             return f"its statement does not verify under the published folder: {done.stderr.splitlines()[-1]}"

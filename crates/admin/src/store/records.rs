@@ -1,7 +1,7 @@
 //! The control records outside the cluster: beside the anchor, which orders them, and in the store.
 //!
 //! Each has a name beside the anchor that can be taken only once. So of two records with one number, only
-//! one ever comes into force, whether or not any ledger node runs.
+//! one ever joins the chain, whether or not any ledger node runs.
 
 use std::sync::Arc;
 

@@ -122,8 +122,9 @@ impl Folder {
         SignedRoster::verify(&text, &self.authorities().ok()?).ok()
     }
 
+    /// As it is in force.
     pub fn roster(&self) -> Result<Roster> {
-        Ok(self.signed_roster()?.roster)
+        Ok(self.records().without_shut_out_keys(&self.signed_roster()?.roster))
     }
 
     /// `roster` with the addresses by which this member reaches others, where those differ.
@@ -180,8 +181,13 @@ impl Folder {
     }
 
     pub fn trust(&self) -> Result<Trust> {
-        match self.records().newest_fetched() {
-            Some(fetched) => Ok(fetched.record().trust.clone()),
+        let records = self.records();
+        let past_the_file = match records.shut_outs().is_empty() {
+            true => records.newest_fetched(),
+            false => records.newest()?,
+        };
+        match past_the_file {
+            Some(newest) => Ok(records.in_force(&newest).trust),
             None => read_trust_with_retired_keys(&self.file(TRUST)),
         }
     }

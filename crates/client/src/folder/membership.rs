@@ -3,15 +3,16 @@
 //! Each comes in three ways: as a file in the folder, pushed by a command, or fetched from a server.
 //! Every record has a roster of its own, so a later roster is the sign that there is a record to fetch.
 //! A roster from another machine counts only if the authority has signed it, and must follow the one in force.
+//! Once only people may sign records, it admits nobody unless it comes in one.
 
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -59,6 +60,13 @@ impl ClusterFolder {
     }
 }
 
+/// The refusal of a roster that admits somebody on the authority's word alone. It has that roster, as dialled.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "no control record here has that roster, and the authority alone may not change the cluster"
+)]
+struct Unrecorded(Roster);
+
 struct Membership {
     folder: Folder,
     transport: Transport,
@@ -83,6 +91,7 @@ pub fn keep(
     let records = answer_about_records(platform.clone(), own.folder.clone(), transport.clone());
     let follows_records = own.folder.follows_records(role_of(&transport)).unwrap_or_default();
     let mut offered_records = transport.record_sync().offers.open();
+    let mut offered_shut_outs = transport.record_sync().shut_outs.open();
     let watched = own.folder.records();
     let (own, first_roster) = (Arc::new(Mutex::new(own)), transport.roster());
     async move {
@@ -92,17 +101,31 @@ pub fn keep(
         };
         let answering = async {
             while let Some((text, reply)) = offers.recv().await {
-                _ = reply.send(take(text).await.map_err(|error| format!("{error:#}")));
+                let mut taken = take(text.clone()).await;
+                if let Some(Unrecorded(roster)) =
+                    taken.as_ref().err().and_then(|it| it.downcast_ref())
+                {
+                    take_records_of_newcomers(&transport, roster).await;
+                    taken = take(text).await;
+                }
+                _ = reply.send(taken.map_err(|error| format!("{error:#}")));
             }
         };
         let (reading, observed) = (own.clone(), transport.clone());
         // With the edition, or a file that was advanced and put back between two looks would pass.
         let observe =
-            move || (contents(&files), observed.roster_sync().edition(), watched.numbers().ok());
+            move || (contents(&files), observed.roster_sync().edition(), watched.file_names().ok());
         let taking_records = async {
             while let Some((offered, reply)) = offered_records.recv().await {
                 let own = own.clone();
                 let taken = platform.blocking(move || own.lock().take_records(&offered)).await;
+                _ = reply.send(taken.flatten().map_err(refusal));
+            }
+        };
+        let taking_shut_outs = async {
+            while let Some((offered, reply)) = offered_shut_outs.recv().await {
+                let own = own.clone();
+                let taken = platform.blocking(move || own.lock().take_shut_out(&offered)).await;
                 _ = reply.send(taken.flatten().map_err(refusal));
             }
         };
@@ -112,6 +135,7 @@ pub fn keep(
             () = on_change_of(platform.clone(), observe, move || reading.lock().read_files()) => {}
             () = answering => {}
             () = taking_records => {}
+            () = taking_shut_outs => {}
             () = records => {}
             never = keep_asking(&transport, first_turn.into(), follows_records, take) => match never {},
             never = keep_offering(&transport) => match never {},
@@ -162,13 +186,22 @@ impl Membership {
     fn take_records(&mut self, offered: &[SignedRecord]) -> Result<u64> {
         match self.folder.take_records(offered, role_of(&self.transport)) {
             Err(error) if self.is_content_without_file(&error) => {}
-            taken => taken?,
+            taken => taken.inspect_err(|_| self.transport.record_sync().note_refusal())?,
         }
         if self.folder.records().due()? != self.transport.record_sync().due() {
             reached!("control: a later record comes from another machine");
             let _the_next_look_says_why = self.read_files();
         }
         Ok(self.transport.record_sync().due())
+    }
+
+    fn take_shut_out(&mut self, offered: &SignedRecord) -> Result<()> {
+        match self.folder.take_shut_out(offered, role_of(&self.transport)) {
+            Err(error) if self.is_content_without_file(&error) => {}
+            taken => taken?,
+        }
+        let _the_next_look_says_why = self.read_files();
+        Ok(())
     }
 
     /// The monitor may have a read-only folder. It admits nobody, so nothing rests on its files.
@@ -199,6 +232,9 @@ impl Membership {
             return Ok(());
         }
         require_whole(&offered.roster, self.transport.name())?;
+        if !self.may_take_alone(&offered) {
+            bail!(Unrecorded(self.folder.as_dialled(&offered.roster)?));
+        }
         // With a folder that cannot be written, it is fetched again after a restart.
         let saved = self.save(&offered);
         if self.edition.as_ref().is_none_or(|held| !held.follows(&offered)) {
@@ -209,10 +245,23 @@ impl Membership {
         saved
     }
 
+    /// One that only drops keys counts, since a member with a full disk can keep no record.
+    fn may_take_alone(&self, offered: &SignedRoster) -> bool {
+        let newest = self.transport.record_sync().newest();
+        let only_drops =
+            |held: &SignedRoster| offered.roster.keys_dropped_from(&held.roster).is_some();
+        newest.is_none_or(|it| it.lets_authority_sign())
+            || self.edition.as_ref().is_some_and(only_drops)
+            || self.transport.name() == MONITOR
+    }
+
     fn read_files(&mut self) -> Result<()> {
-        let record = self.folder.records().newest()?;
+        let records = self.folder.records();
+        let record = records.newest()?;
         let recorded = record.as_ref().map(SignedRoster::of).transpose()?;
-        self.transport.record_sync().show(record);
+        let sync = self.transport.record_sync();
+        sync.show_unordered(records.shut_outs().into_iter().map(|it| it.record).collect());
+        sync.show(record);
         let held =
             self.edition.clone().filter(|it| recorded.as_ref().is_none_or(|old| it.follows(old)));
         let mut edition = self.folder.signed_roster()?;
@@ -271,7 +320,8 @@ impl Membership {
     }
 
     fn put_in_force(&mut self, edition: SignedRoster) -> Result<()> {
-        let roster = self.folder.as_dialled(&edition.roster)?;
+        let roster = self.folder.records().without_shut_out_keys(&edition.roster);
+        let roster = self.folder.as_dialled(&roster)?;
         self.edition = Some(edition);
         // First, so that whoever sees the roster change finds its text.
         self.show();
@@ -339,11 +389,21 @@ async fn keep_asking(
         if let Ok(later) = answer {
             let mut taken = Ok(());
             // First, since it may bring the authority that has signed the roster.
-            if follows_records
-                && (later.is_some() || lacks_a_record(transport))
-                && let Some(place) = place.checked_rem(servers.len())
-            {
-                taken = take_records_of(transport, &servers[place]).await;
+            if follows_records && let Some(place) = place.checked_rem(servers.len()) {
+                let server = &servers[place];
+                if later.is_some() || lacks_a_record(transport) {
+                    taken = take_records_of(transport, server).await;
+                }
+                if later.is_some() {
+                    take_shut_outs_of(transport, server).await;
+                }
+                // Once a rival record has come, no later roster is left to be the sign of them.
+                for record in
+                    transport.record_sync().unordered().iter().filter(|_| is_server(transport))
+                {
+                    let _offered_again_next_time =
+                        server.offer_shut_out(record, ANSWER_PATIENCE).await;
+                }
             }
             if let Some(text) = later {
                 taken = take(text).await.and(taken);
@@ -378,6 +438,22 @@ async fn take_records_of(transport: &Transport, server: &Peer) -> Result<()> {
         sync.offers.ask(later).await?;
     }
     Ok(())
+}
+
+async fn take_shut_outs_of(transport: &Transport, server: &Peer) {
+    for record in server.shut_outs(ANSWER_PATIENCE).await.unwrap_or_default() {
+        if let Err(refusal) = transport.record_sync().shut_outs.ask(record).await {
+            tracing::debug!(server = server.name(), "its shut-out is not taken: {refusal}");
+        }
+    }
+}
+
+/// From the servers in `roster` that this member does not admit yet, one of which may have offered that.
+async fn take_records_of_newcomers(transport: &Transport, roster: &Roster) {
+    let own = transport.roster();
+    let mut newcomers = servers(&transport.with_roster(roster.clone()));
+    newcomers.retain(|it| roster.named(it.name()).is_some_and(|it| own.admit(&it.key).is_none()));
+    join_all(newcomers.iter().map(|server| take_records_of(transport, server))).await;
 }
 
 /// What it gives is not checked.

@@ -17,6 +17,7 @@ pub mod polling;
 mod records;
 mod retired_keys;
 mod seen;
+mod shut_outs;
 mod signed_roster;
 pub mod signer_file;
 pub mod x509;

@@ -17,6 +17,7 @@ use super::member::{self, Folder, read_trust_with_retired_keys};
 use super::{SignedRoster, x509};
 
 const PREFIX: &str = "control-";
+pub(super) const SHUT_OUT_PREFIX: &str = "shut-out-";
 
 /// A folder's files are believed as its keys are. One that is damaged counts as missing.
 #[derive(Clone, Debug)]
@@ -30,7 +31,7 @@ fn file_name(number: u64) -> String {
     format!("{PREFIX}{number}.json")
 }
 
-fn numbers_in(place: &Path) -> Result<BTreeSet<u64>> {
+fn file_names_in(place: &Path) -> Result<Vec<String>> {
     let names = fs::read_dir(place).and_then(|all| all.map(|it| Ok(it?.file_name())).collect());
     let names: Vec<_> = match names {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
@@ -38,10 +39,15 @@ fn numbers_in(place: &Path) -> Result<BTreeSet<u64>> {
         }
         names => names.with_context(|| format!("cannot list {}", place.display()))?,
     };
-    Ok(names
-        .iter()
-        .filter_map(|it| it.to_str()?.strip_prefix(PREFIX)?.strip_suffix(".json")?.parse().ok())
-        .collect())
+    let is_a_record = |name: &String| {
+        name.ends_with(".json") && (name.starts_with(PREFIX) || name.starts_with(SHUT_OUT_PREFIX))
+    };
+    Ok(names.into_iter().filter_map(|it| it.into_string().ok()).filter(is_a_record).collect())
+}
+
+fn numbers_in(names: impl IntoIterator<Item = String>) -> BTreeSet<u64> {
+    let number = |name: String| name.strip_prefix(PREFIX)?.strip_suffix(".json")?.parse().ok();
+    names.into_iter().filter_map(number).collect()
 }
 
 impl Records {
@@ -50,16 +56,28 @@ impl Records {
     }
 
     pub fn get(&self, number: u64) -> Option<SignedRecord> {
+        self.read(&file_name(number), |it| it.number() == number)
+    }
+
+    pub(super) fn read(
+        &self,
+        name: &str,
+        fits: impl Fn(&SignedRecord) -> bool,
+    ) -> Option<SignedRecord> {
         self.places().find_map(|place| {
-            let bytes = fs::read(place.join(file_name(number))).ok()?;
-            SignedRecord::decode(&bytes).ok().filter(|it| it.number() == number)
+            SignedRecord::decode(&fs::read(place.join(name)).ok()?).ok().filter(&fits)
         })
     }
 
-    /// Of the files, sound or not.
-    pub fn numbers(&self) -> Result<BTreeSet<u64>> {
-        let listed = self.places().map(|place| numbers_in(place));
+    /// Of the chain and the shut-outs, sound or not.
+    pub fn file_names(&self) -> Result<BTreeSet<String>> {
+        let listed = self.places().map(|place| file_names_in(place));
         Ok(listed.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+    }
+
+    /// Of the chain's files, sound or not.
+    pub fn numbers(&self) -> Result<BTreeSet<u64>> {
+        self.file_names().map(numbers_in)
     }
 
     pub fn newest(&self) -> Result<Option<SignedRecord>> {
@@ -91,16 +109,17 @@ impl Records {
     pub(super) fn newest_fetched(&self) -> Option<SignedRecord> {
         self.fetched.as_ref()?;
         let newest = self.newest().ok()??;
-        (numbers_in(&self.own).ok()?.last() < Some(&newest.number())).then_some(newest)
+        (numbers_in(file_names_in(&self.own).ok()?).last() < Some(&newest.number()))
+            .then_some(newest)
     }
 
-    fn writable(&self) -> Result<Folder> {
+    pub(super) fn writable(&self) -> Result<Folder> {
         Folder::at(self.fetched.as_ref().unwrap_or(&self.own).clone()).made()
     }
 
     /// A node and a command may both be writing here, and the earlier record's files must not win.
     /// The folder's own lock is a command's, for the whole of its change.
-    fn lock(&self) -> Result<Option<File>> {
+    pub(super) fn lock(&self) -> Result<Option<File>> {
         let path = self.own.join(file_name(0));
         let Ok(first) = File::open(&path) else { return Ok(None) };
         first.lock().with_context(|| format!("cannot lock {}", path.display()))?;
@@ -108,8 +127,12 @@ impl Records {
     }
 
     fn write(&self, record: &SignedRecord, role: Role) -> Result<()> {
+        self.write_as(&file_name(record.number()), record, role)
+    }
+
+    pub(super) fn write_as(&self, name: &str, record: &SignedRecord, role: Role) -> Result<()> {
         let record = if role.is_auditor() { &record.clone().for_auditors() } else { record };
-        self.writable()?.write(&file_name(record.number()), record.encode(), Readers::Anyone)
+        self.writable()?.write(name, record.encode(), Readers::Anyone)
     }
 }
 
@@ -139,9 +162,10 @@ impl Folder {
             self.signed_roster().is_ok_and(|own| own.follows(&edition) && !edition.follows(&own));
         // First, so that they are written again after a kill.
         if !is_passed && !self.is_read_only() {
-            self.export(last, self.has(member::TRUST)?)?;
+            self.export(&records.in_force(last), self.has(member::TRUST)?)?;
         }
         new.iter().try_for_each(|record| records.write(record, role))?;
+        records.drop_made_shut_outs();
         self.advance_roster(&edition)
     }
 
@@ -161,13 +185,16 @@ impl Folder {
         if records.due()? > newest.number() + 1 {
             return Ok(());
         }
-        self.export(newest, true)?;
+        records.copy_shut_outs(source, role)?;
+        let in_force = records.in_force(newest);
+        self.export(&in_force, true)?;
         let held = records.numbers()?;
         for number in (0..newest.number()).filter(|number| !held.contains(number)) {
             source.get(number).map_or(Ok(()), |record| records.write(&record, role))?;
         }
         records.write(newest, role)?;
-        self.write_roster(&SignedRoster::of(newest)?)
+        records.drop_made_shut_outs();
+        self.write_roster(&SignedRoster::read(&in_force.roster_file)?)
     }
 
     /// For a folder with none yet, whose owner has been told the digest of one in `chain`.
@@ -176,7 +203,7 @@ impl Folder {
         let newest = require_chain(chain, None, role)?.expect("it has that record");
         let records = self.records();
         let _alone = records.lock()?;
-        self.export(newest, true)?;
+        self.export(newest.record(), true)?;
         chain.iter().try_for_each(|record| records.write(record, role))?;
         self.write_roster(&SignedRoster::of(newest)?)
     }
@@ -186,13 +213,14 @@ impl Folder {
         let records = self.records();
         let _alone = records.lock()?;
         records.write(record, Role::Exchange)?;
-        self.export(record, false)?;
-        self.write_roster(&SignedRoster::of(record)?)
+        records.drop_made_shut_outs();
+        self.export_authorities(record.record())?;
+        self.write_roster(&SignedRoster::read(&records.in_force(record).roster_file)?)
     }
 
-    fn export(&self, signed: &SignedRecord, with_trust: bool) -> Result<()> {
-        self.export_authorities(signed.record())?;
-        if with_trust { self.write_trust(&signed.record().trust) } else { Ok(()) }
+    fn export(&self, record: &ControlRecord, with_trust: bool) -> Result<()> {
+        self.export_authorities(record)?;
+        if with_trust { self.write_trust(&record.trust) } else { Ok(()) }
     }
 
     pub fn export_authorities(&self, record: &ControlRecord) -> Result<()> {
@@ -252,7 +280,7 @@ impl Folder {
 }
 
 /// Gives the last.
-fn require_chain<'a>(
+pub(super) fn require_chain<'a>(
     chain: &'a [SignedRecord],
     mut before: Option<&'a SignedRecord>,
     role: Role,

@@ -23,6 +23,7 @@ use super::taking_over::{COSIGNING_PATIENCE, NEWEST_PATIENCE};
 use crate::Control;
 use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
+use crate::records::Draft;
 
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -42,6 +43,19 @@ pub struct Revoking {
     pub require: Option<usize>,
     /// Is admitted in the same step, and counts only for later batches.
     pub successor: Option<Newcomer>,
+}
+
+impl Revoking {
+    /// `names` gives the node of each key.
+    fn keys_in(&self, trust: &Trust, names: &Roster) -> Vec<PublicKey> {
+        let is_named = |auditor: &&Auditor| {
+            auditor.name == self.name
+                || names.admit(&auditor.key.0).is_some_and(|node| node.name == self.name)
+        };
+        let successor = self.successor.as_ref().map(|it| it.auditor.key);
+        let named = trust.auditors.iter().filter(is_named).map(|auditor| auditor.key);
+        named.filter(|&key| Some(key) != successor && self.key.is_none_or(|it| it == key)).collect()
+    }
 }
 
 /// An auditor's node that is to be admitted.
@@ -95,7 +109,7 @@ impl Control {
             require_majority(&trust)?;
         }
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
-        self.publish_auditors(&roster, &trust, Some(newcomer)).await
+        self.enact(self.draft_auditors(&roster, &trust, Some(newcomer)).await?).await
     }
 
     /// Puts in force the demands, groups and names of a trust file that was edited by hand.
@@ -108,7 +122,7 @@ impl Control {
             "its ledger keys are not those in force: edit a copy of the newest trust.json"
         );
         set_requirement(&mut trust, None, &roster, self.slicing()?)?;
-        self.publish_auditors(&roster, &trust, None).await
+        self.enact(self.draft_auditors(&roster, &trust, None).await?).await
     }
 
     /// Gives its entry in `trust`.
@@ -206,6 +220,10 @@ impl Control {
         // Only a roster names a part. A run that was cut short has left it in none but its own.
         let (now, own) = (self.roster()?, self.folder(&revoking.name).roster().ok());
         let names = own.filter(|_| now.named(&revoking.name).is_none()).unwrap_or(now);
+        // Until there is a record, the members' copies would make the mark look like an old file.
+        if self.never_leaked(revoking, &names)?.is_some() && self.records().newest()?.is_none() {
+            self.publish(&self.roster()?, &self.trust()?).await?;
+        }
         let last_batch = match revoking.last_batch {
             Some(batch) => batch,
             None => {
@@ -248,17 +266,22 @@ impl Control {
         };
         let (roster, trust) = self.without_auditor(revoking, &names, last_batch)?;
         let successor = revoking.successor.as_ref();
-        self.publish_auditors(&roster, &trust, successor).await?;
+        let mut draft = self.draft_auditors(&roster, &trust, successor).await?;
+        if revoking.was_stolen == Some(true) {
+            let named = revoking.keys_in(&self.trust()?, &names);
+            draft.record.unmarked.retain(|key| !named.contains(key));
+        }
+        self.enact(draft).await?;
         Ok(last_batch)
     }
 
     /// Keeps the trust file that is replaced, if evidence that it passed may fail under `trust`.
-    async fn publish_auditors(
+    async fn draft_auditors(
         &self,
         roster: &Roster,
         trust: &Trust,
         newcomer: Option<&Newcomer>,
-    ) -> Result<()> {
+    ) -> Result<Draft> {
         self.require_unrecorded_folder_current(roster, trust)?;
         let old = self.trust()?;
         let is_postponed =
@@ -321,7 +344,7 @@ impl Control {
         if let Some(batch) = lower_demands_end.into_iter().chain(new_end.map(seats::next)).min() {
             seats::need_all_from(&mut trust, batch);
         }
-        self.publish(roster, &trust).await
+        self.draft(roster, &trust)
     }
 
     /// Tells the proof servers of a higher demand by the roster, before the trust file says from when it holds.
@@ -376,6 +399,16 @@ impl Control {
         Ok((last, stored.is_some() && last == BatchNumber::GENESIS))
     }
 
+    /// The key that an earlier release revoked, if the operator now says of just that one that it is not stolen.
+    fn never_leaked(&self, revoking: &Revoking, names: &Roster) -> Result<Option<PublicKey>> {
+        Ok(match revoking.keys_in(&self.trust()?, names)[..] {
+            [key] if revoking.was_stolen == Some(false) && self.unmarked()?.contains(&key) => {
+                Some(key)
+            }
+            _ => None,
+        })
+    }
+
     fn without_auditor(
         &self,
         revoking: &Revoking,
@@ -392,27 +425,24 @@ impl Control {
                 "--same-as: there is no other auditor named {other}"
             );
         }
-        let mut gone = Vec::new();
-        for auditor in &mut trust.auditors {
-            let is_named = auditor.name == *name
-                || names.admit(&auditor.key.0).is_some_and(|node| node.name == *name);
-            let is_successor = successor.as_ref().is_some_and(|it| it.auditor.key == auditor.key);
-            if is_named && !is_successor && key.is_none_or(|key| key == auditor.key) {
-                let is_withdrawn = revoking.was_stolen == Some(true) || auditor.is_withdrawn();
-                // Earlier manuals gave `--last-batch` alone both for a leak and for a stop.
-                let is_unclear = revoking.last_batch.is_some() && revoking.was_stolen.is_none();
-                ensure!(
-                    !is_unclear || is_withdrawn || auditor.form == Form::Blind,
-                    "nothing is changed, since {name} signs statements: add --stolen if its key may \
-                     have leaked, which voids them all, or else --not-stolen"
-                );
-                auditor.groups.retain(|group| group != Auditor::RETIRED);
-                auditor.groups.extend((!is_withdrawn).then(|| Auditor::RETIRED.into()));
-                auditor.last_batch = auditor.last_batch.into_iter().chain([last_batch]).min();
-                auditor.name = same_as.as_ref().unwrap_or(&auditor.name).clone();
-                gone.push(auditor.key.0);
-            }
+        let named = revoking.keys_in(&before, names);
+        let never_leaked = self.never_leaked(revoking, names)?;
+        for auditor in trust.auditors.iter_mut().filter(|it| named.contains(&it.key)) {
+            let is_withdrawn = revoking.was_stolen == Some(true)
+                || (auditor.is_withdrawn() && never_leaked != Some(auditor.key));
+            // Earlier manuals gave `--last-batch` alone both for a leak and for a stop.
+            let is_unclear = revoking.last_batch.is_some() && revoking.was_stolen.is_none();
+            ensure!(
+                !is_unclear || is_withdrawn || auditor.form == Form::Blind,
+                "nothing is changed, since {name} signs statements: add --stolen if its key may \
+                 have leaked, which voids them all, or else --not-stolen"
+            );
+            auditor.groups.retain(|group| group != Auditor::RETIRED);
+            auditor.groups.extend((!is_withdrawn).then(|| Auditor::RETIRED.into()));
+            auditor.last_batch = auditor.last_batch.into_iter().chain([last_batch]).min();
+            auditor.name = same_as.as_ref().unwrap_or(&auditor.name).clone();
         }
+        let gone = Vec::from_iter(named.iter().map(|key| key.0));
         let with_key = if key.is_some() { " with that key" } else { "" };
         ensure!(!gone.is_empty(), "there is no auditor named {name}{with_key}");
         let mut roster = old.without_keys(&gone);

@@ -81,6 +81,16 @@ impl Control {
             Some(old) if after.admit(&old.key).is_none() => told.iter().any(|it| it.key == old.key),
             _ => !unreached.iter().any(|it| it == name),
         };
+        // One that is down reads the anchor when it starts. One that answers may never take it.
+        let nodes = || after.with_role(Role::Ledger).map(|node| node.name.as_str());
+        let refuses = |name: &&str| heard.rosters.contains_key(*name) && !knows(name);
+        let refusing = Vec::from_iter(
+            nodes().filter(refuses).filter(|it| after.named(it) == before.named(it)),
+        );
+        ensure!(
+            2 * refusing.len() < nodes().count(),
+            Refused::NotTaken { by: refusing.join(", ") }
+        );
         let is_known = moving.map_or(Ok(()), |it| it.require_known(knows));
         is_known.context(
             "the change is made in this folder, but may not be in force: run this again",

@@ -115,6 +115,11 @@ pub async fn push(transport: &Transport, folder: &Folder) -> Result<Vec<String>>
             Err(CallError::TimedOut) => return Some(peer.name().to_owned()),
             pushed => pushed.err().filter(|it| it.status() != Some(StatusCode::NOT_FOUND)),
         };
+        if let Some(CallError::Refused(why)) = &refusal
+            && why.status == StatusCode::BAD_REQUEST
+        {
+            tracing::warn!("{} refuses the control record: {}", peer.name(), why.message);
+        }
         let call = peer
             .post(Route::OfferRoster.path(), edition.text.clone())
             .repeatable()

@@ -63,6 +63,9 @@ pub async fn require_fit_folder(cluster: &Recovery, backup: Option<&Held>) -> Re
 
 /// The newest roster in `history` that follows the folder's.
 async fn later_edition(cluster: &Recovery, history: &History) -> Result<Option<SignedRoster>> {
+    if !cluster.takes_rosters_alone()? {
+        return Ok(None);
+    }
     let (store, folder) = (history.unfounded(cluster.slicing()?), cluster.folder(EXCHANGE));
     let own = folder.signed_roster()?;
     let mut later = Vec::new();

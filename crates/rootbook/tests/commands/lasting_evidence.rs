@@ -109,19 +109,6 @@ fn an_auditors_statements_outlast_its_key_unless_that_is_stolen() {
 }
 
 #[test]
-fn a_key_that_an_earlier_release_revoked_can_be_marked_by_hand_as_never_stolen() {
-    let (shell, _up) = with_old_evidence();
-    enrol(&shell, "other", "--require 1");
-    let mut trust: Value = serde_json::from_str(&shell.read("c/trust.json")).unwrap();
-    trust["auditors"][0]["last_batch"] = json!(2);
-    trust["auditors"][0]["groups"] = json!(["retired-not-stolen"]);
-    trust["auditors"][1]["groups"] = json!(["from-batch-3"]);
-    shell.write("c/trust.json", trust.to_string());
-    shell.run("auditor revoke -c c --name auditor-1 --last-batch 2 --not-stolen").succeeds();
-    assert_all_hold(&shell, "old", "--trust c");
-}
-
-#[test]
 fn evidence_outlasts_new_certificates_a_new_signing_key_and_another_auditor() {
     let (shell, _up) = with_old_evidence();
     shell.write("first.json", shell.read("c/trust.json"));

@@ -190,7 +190,9 @@ fn a_relay_on_another_machine_must_have_shut_the_old_ledger_out() {
     // With neither, it can check no new roster.
     site.rename("far/control-0.json", "first-record");
     site.shell.write("far/ca.pem", "");
-    restore(&site, "--timeout 3").fails_with("relay-1");
+    let refused = restore(&site, "--timeout 3");
+    assert!(refused.stderr.contains("relay-1"), "{refused:?}");
+    refused.fails_with("Copy ca.pem and each control-N.json");
     site.rename("first-record", "far/control-0.json");
     site.copy("c/exchange/ca.pem", "far/ca.pem");
     resume(&site, "");

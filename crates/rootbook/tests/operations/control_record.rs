@@ -1,16 +1,34 @@
 //! The control record reaches every member by itself, and outlasts the ledger's disks.
 
+use rootbook_client::folder::member::Folder;
 use rootbook_control::Control;
-use rootbook_rpc::{Role, Route, SignedRecord};
+use rootbook_protocol::Digest;
+use rootbook_rpc::{BatchRules, ControlRecord, Role, Route, SignedRecord};
 use rustix::process::Signal;
 
+use crate::out_of_reach::running_out_of_reach;
+use crate::released;
 use crate::rosters::{copy_without_nodes, send_far};
-use crate::shell::eventually;
+use crate::shell::{Shell, eventually};
 use crate::site::{LEDGERS, SMALL, Site};
+use crate::upgrade::{run_by_the_release, upgrade_servers};
 
 fn newest_in(site: &Site, folder: &str) -> Option<SignedRecord> {
-    let folder = rootbook_client::folder::member::Folder::at(site.shell.path(folder));
+    let folder = Folder::at(site.shell.path(folder));
     folder.records().newest().unwrap()
+}
+
+/// For a server that has only record 0, which is then swapped for one that no other follows.
+pub fn refuse_records(site: &Site, folder: &str) {
+    let cluster = Control::open(&site.shell.path("c")).unwrap();
+    let own = cluster.records().get(0).unwrap();
+    let record = ControlRecord { time_ms: 0, ..own.record().clone() };
+    let other = SignedRecord::new(record, BatchRules::default(), Digest::ZERO).unwrap();
+    site.shell.write(&format!("{folder}/control-0.json"), other.encode());
+}
+
+pub fn take_records_again(site: &Site, folder: &str) {
+    site.copy("c/exchange/control-0.json", &format!("{folder}/control-0.json"));
 }
 
 async fn logged_record(cluster: &Control) -> Option<u64> {
@@ -50,7 +68,7 @@ async fn a_record_reaches_far_nodes_the_log_and_the_store_and_outlasts_a_restore
     ["../far-relay-1", "../far-prover-1"].iter().for_each(|it| _ = site.stop(it, Signal::KILL));
     shell.run("restore -c copy --absent relay-1,prover-1,auditor-1").succeeds();
     for name in LEDGERS {
-        let held = rootbook_client::folder::member::Folder::at(shell.path(&format!("copy/{name}")));
+        let held = Folder::at(shell.path(&format!("copy/{name}")));
         assert_eq!(held.records().get(record.number()).as_ref(), Some(&record));
     }
 }
@@ -69,4 +87,60 @@ fn the_log_is_not_cut_short_by_a_damaged_record() {
     site.copy("c/relay-1/control-1.json", file);
     let log = shell.run("control log -c c --json").json(0);
     assert_eq!(log["records"].as_array().unwrap().len(), 3);
+}
+
+/// It was `ready` with no word of that, and the command said that it would fetch the record.
+#[test]
+fn a_server_that_refuses_a_record_is_named_by_the_command_and_by_status() {
+    let site = running_out_of_reach(Shell::with_cluster(SMALL));
+    let shell = &site.shell;
+    let detail =
+        || site.status().iter().find(|it| it["name"] == "relay-1").unwrap()["detail"].to_string();
+    refuse_records(&site, "machines/relay-1");
+    let removed = shell.run("desk remove -c c");
+    assert!(removed.stderr.contains("relay-1 refuses the control record"), "{removed:?}");
+    assert!(detail().contains("it refuses control record 1"), "{}", detail());
+
+    take_records_again(&site, "machines/relay-1");
+    eventually("it has the record", || !detail().contains("refuses"));
+    assert!(shell.path("machines/relay-1/control-1.json").exists());
+}
+
+/// Only an edit of every node's trust file could say so, and only before the first record.
+#[test]
+fn a_key_that_an_earlier_release_revoked_can_be_called_not_stolen_at_any_time() {
+    for changes_first in [true, false] {
+        let site = run_by_the_release(&SMALL.replace("--auditors 1", "--auditors 6"));
+        let shell = &site.shell;
+        site.pay(1);
+        site.wait_until_level();
+        let totals = "totals --auditor c/auditor-1 --batch 1 --out totals.json";
+        eventually("it states them", || released::run(shell, totals).code == Some(0));
+        for name in ["auditor-1", "auditor-2"] {
+            released::run(shell, &format!("auditor revoke -c c --name {name} --last-batch 1"))
+                .succeeds();
+            site.stop(name, Signal::KILL);
+        }
+        upgrade_servers(&site, "");
+        site.wait_until_level();
+        if changes_first {
+            shell.run("split-keys -c c").succeeds();
+        }
+        let revoke = |name, word| {
+            shell
+                .run(&format!("auditor revoke -c c --name {name} --last-batch 1 {word}"))
+                .succeeds();
+            let trust = Folder::at(shell.path("c/prover-1")).trust().unwrap();
+            trust.auditors.iter().find(|it| it.name == name).unwrap().is_withdrawn()
+        };
+        shell.run("verify totals.json --trust c").fails_with("endorsements");
+        assert!(!revoke("auditor-1", "--not-stolen"));
+        shell.run("verify totals.json --trust c").succeeds();
+
+        // Once a theft is said, it stays.
+        for name in ["auditor-1", "auditor-2"] {
+            assert!(revoke(name, "--stolen") && revoke(name, "--not-stolen"));
+        }
+        shell.run("verify totals.json --trust c").fails_with("endorsements");
+    }
 }

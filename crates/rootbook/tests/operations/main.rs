@@ -8,6 +8,7 @@ mod shell;
 mod across_restores;
 mod after_restores;
 mod anchor;
+mod anchor_away;
 mod auditor_keys;
 mod backup;
 mod backups_in_use;

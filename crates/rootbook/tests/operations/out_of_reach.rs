@@ -14,7 +14,7 @@ use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 const FLAGS: &str = "--provers 1 --relays 1 --auditors 2 --slice-bits 2 --compute-threads 2";
 
-fn running_out_of_reach(shell: Shell) -> Site {
+pub fn running_out_of_reach(shell: Shell) -> Site {
     let site = Site::stopped(shell);
     fs::create_dir(site.shell.path("machines")).unwrap();
     for name in site.nodes() {

@@ -6,9 +6,10 @@ use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Authority, NodeKey};
 use rustix::process::Signal;
 
+use crate::control_record::{refuse_records, take_records_again};
 use crate::seen::run_under;
 use crate::shell::{Shell, eventually, own_ports};
-use crate::site::{LEDGERS, SMALL, Site};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 fn step(site: &Site, line: &str) -> serde_json::Value {
     site.shell.run(&format!("{line} -c c --json")).json(0)
@@ -95,6 +96,33 @@ fn no_next_key_is_used_before_a_distant_node_has_the_roster_that_lists_it() {
     site.assert_sound();
 }
 
+/// Its folder is read-only, so that it can be sent no key.
+#[test]
+fn no_step_is_taken_before_a_distant_node_has_the_files_of_the_last() {
+    let site = Site::running(SMALL);
+    site.stop("relay-1", Signal::TERM);
+    site.copy("c/relay-1", "far");
+    site.rename("far/data", "far-data");
+    refuse_records(&site, "far");
+    let data = site.shell.path("far-data");
+    site.start_with(THIS_BUILD, "../far", |node| _ = node.arg("--data").arg(data));
+    site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(0)));
+    site.under_load(|| {
+        step(&site, "certificates add --authority");
+        site.shell.run("certificates use -c c").fails_with("relay-1");
+        take_records_again(&site, "far");
+        step(&site, "certificates use");
+        site.shell.run("certificates retire -c c").fails_with("relay-1");
+        for file in ["key.pem", "cert.pem"] {
+            site.copy(&format!("c/relay-1/{file}"), &format!("far/{file}"));
+        }
+        step(&site, "certificates retire");
+        let has_retired = || !site.shell.read("far-data/roster.toml").contains("second_keys");
+        eventually("the roster needs no copying", has_retired);
+    });
+    site.assert_sound();
+}
+
 #[test]
 fn a_distant_node_is_sent_the_key_that_its_folder_here_gets() {
     let site = Site::running(SMALL);
@@ -112,6 +140,26 @@ fn a_distant_node_is_sent_the_key_that_its_folder_here_gets() {
         assert_eq!(here, there);
     }
     site.assert_sound();
+}
+
+#[test]
+fn a_restore_says_that_a_distant_node_lacks_the_new_authority() {
+    let site = Site::running(SMALL);
+    site.stop("relay-1", Signal::TERM);
+    site.copy("c/relay-1", "far");
+    refuse_records(&site, "far");
+    site.start("../far");
+    site.shell.wait_for_node("relay-1", "ready", Some(BatchNumber(0)));
+    site.shell.run("backup -c c b").succeeds();
+    step(&site, "certificates add --authority");
+    site.lose_ledger("lost");
+    site.shell.run("restore -c c b --timeout 5").fails_with("Copy ca.pem and each control-N.json");
+    for file in site.shell.list("c/exchange") {
+        if file == "ca.pem" || file.starts_with("control-") {
+            site.copy(&format!("c/exchange/{file}"), &format!("far/{file}"));
+        }
+    }
+    site.shell.run("restore -c c b").succeeds();
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::control_record::{refuse_records, take_records_again};
 use crate::rosters::{WITH_SPARES, copy_without_nodes, send_far};
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site};
@@ -163,7 +164,26 @@ fn a_change_that_one_ledger_node_has_ordered_reaches_the_others_once_they_run() 
     // It would shut most of them out.
     shell.run("certificates use -c c").fails_with("no word from ledger-1, ledger-2");
     away.iter().for_each(|name| site.start(name));
-    eventually("it is there", || shell.read("far-ledger-1/roster.toml") == shell.read(NEWEST));
+    for name in LEDGERS {
+        let file = format!("far-{name}/roster.toml");
+        eventually("it is there", || shell.read(&file) == shell.read(NEWEST));
+    }
+}
+
+#[test]
+fn a_change_that_most_ledger_nodes_did_not_take_fails_until_they_do() {
+    let site = Site::running(WITH_SPARES);
+    let shell = &site.shell;
+    LEDGERS.iter().for_each(|name| send_copy_far(&site, name));
+    let refusing = ["far-ledger-1", "far-ledger-2"];
+    refusing.iter().for_each(|folder| refuse_records(&site, folder));
+    shell.run(&format!("{REVOKE} -c c")).fails_with("ledger-1, ledger-2 did not take it");
+    let move_relay = format!("move -c c relay-1 --to 127.0.0.1:{}", own_ports());
+    shell.run(&move_relay).fails_with("run this again");
+    refusing.iter().for_each(|folder| take_records_again(&site, folder));
+    shell.run(&format!("{REVOKE} -c c")).succeeds();
+    assert_eq!(shell.read("far-ledger-1/roster.toml"), shell.read(NEWEST));
+    assert_eq!(shell.read("far-ledger-1/trust.json"), shell.read("c/trust.json"));
 }
 
 #[test]

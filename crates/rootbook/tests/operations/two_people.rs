@@ -1,13 +1,16 @@
 //! Once it is set, no one person can destroy history or lower a demand, and the record names each.
 
+use rootbook_admin::identity::dialling_member;
 use rootbook_archive::Command;
+use rootbook_client::folder::SignedRoster;
 use rootbook_control::Control;
-use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{Route, StatusCode};
+use rootbook_protocol::{BatchNumber, Trust};
+use rootbook_rpc::{Role, Route, StatusCode};
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::rosters::copy_without_nodes;
-use crate::shell::Ran;
+use crate::shell::{Ran, eventually, own_ports};
 use crate::site::{SMALL, Site};
 
 fn run_as(site: &mut Site, person: &str, line: &str) -> Ran {
@@ -94,4 +97,72 @@ fn an_order_to_unpin_cannot_be_used_again_after_a_pin_from_an_old_copy() {
     site.shell.run("pin -c copy --batch 1").succeeds();
     run_as(&mut site, "ann", "unpin --batch 1").fails_with("takes a second person");
     assert_eq!(site.shell.run("pins -c c --json").json(0)["pins"][0]["batch"], 1);
+}
+
+/// The next record once took such a roster in, under the name of an author who had never seen it.
+#[tokio::test]
+async fn the_authority_alone_admits_nobody_once_people_sign() {
+    let mut site = Site::running(SMALL);
+    require_two(&mut site);
+    let cluster = Control::open(&site.shell.path("c")).unwrap();
+    let own = cluster.folder("exchange").signed_roster().unwrap();
+    let mut members = own.roster.members().to_vec();
+    members.insert(0, dialling_member("intruder", Role::OpenAuditor, [7; 32]));
+    let roster = own.roster.with_members(members).unwrap();
+    let authority = cluster.authority().unwrap();
+    let signed = SignedRoster::sign(&roster, own.number + 1, Some(&own), authority.key()).unwrap();
+    for name in ["ledger-1", "relay-1", "prover-1"] {
+        let server = cluster.transport().unwrap().peer(name);
+        let refusal =
+            server.post(Route::OfferRoster.path(), signed.text.clone()).send().await.err();
+        assert!(refusal.unwrap().to_string().contains("no control record here"));
+    }
+    site.shell.write("c/exchange/roster.toml", signed.text);
+    run_as(&mut site, "ann", "desk remove").succeeds();
+    let newest = cluster.records().newest().unwrap().unwrap();
+    assert!(newest.roster().named("intruder").is_none());
+}
+
+/// With the anchor put back too, only the newcomer itself can tell a ledger node of it.
+#[test]
+fn a_node_whose_folder_is_from_before_a_server_joined_takes_that_servers_records() {
+    let mut site = Site::running("--ledgers 1 --provers 0 --relays 0 --auditors 1 --slice-bits 2");
+    require_two(&mut site);
+    site.stop("ledger-1", Signal::TERM);
+    site.copy("c/ledger-1", "old-ledger");
+    site.snapshot_store();
+    site.start("ledger-1");
+    site.wait_until_level();
+    run_as(&mut site, "ann", &format!("relay add --at 127.0.0.1:{}", own_ports())).succeeds();
+    site.start("relay-1");
+    site.pay(1);
+    site.wait_until_level();
+
+    ["ledger-1", "auditor-1"].iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    site.rename("c/ledger-1", "lost");
+    site.rename("old-ledger", "c/ledger-1");
+    site.put_store_back();
+    site.start("ledger-1");
+    eventually("it knows the relay", || {
+        site.shell.read("c/ledger-1/roster.toml").contains("relay-1")
+    });
+    site.shell.wait_for_node("ledger-1", "halted", None);
+}
+
+#[test]
+fn the_second_person_is_shown_the_groups_and_the_demands() {
+    let mut site = Site::running(&format!("{SMALL} --ledgers 1"));
+    require_two(&mut site);
+    let mut trust: Trust = serde_json::from_str(&site.shell.read("c/trust.json")).unwrap();
+    trust.auditors[0].groups.push("state".into());
+    trust.require[1].group = Some("state".into());
+    site.shell.write("edited.json", serde_json::to_string(&trust).unwrap());
+    let proposal = propose(&mut site, "control apply edited.json");
+    let shown = run_as(&mut site, "bo", &format!("control sign {proposal} --show")).succeeds();
+    for words in [
+        r#"from auditor-1 (open, groups []) to auditor-1 (open, groups ["state""#,
+        r#"from [1, 1 open] cosigners to [1, 1 open in "state"] cosigners"#,
+    ] {
+        assert!(shown.contains(words), "{shown}");
+    }
 }

@@ -67,7 +67,15 @@ impl SignedRecord {
             return Err(ControlRefusal::Unsigned);
         }
         self.check_alone()?;
-        self.check_succeeds(&before.record.trust)?;
+        let unmarked = &before.record.unmarked;
+        if let Some(&key) = self.record.unmarked.iter().find(|key| !unmarked.contains(key)) {
+            return Err(ControlRefusal::UndoesRetirement { key });
+        }
+        let mut at_best = before.record.trust.clone();
+        for auditor in at_best.auditors.iter_mut().filter(|it| unmarked.contains(&it.key)) {
+            auditor.groups.push(Auditor::RETIRED.into());
+        }
+        self.check_succeeds(&at_best)?;
         match self.weakening_of(before).filter(|_| before.record.needs_two && authors < 2) {
             Some(weakening) => Err(ControlRefusal::NeedsSecondSigner { weakening }),
             None => Ok(()),
@@ -105,26 +113,6 @@ impl SignedRecord {
         listed.chain(handover.map(|it| it.header.next_key)).any(|key| self.is_signed_by(key))
     }
 
-    /// Whether it lets nobody and nothing in that the record `before` it keeps out of the cluster.
-    pub fn only_shuts_out(&self, before: &Self) -> bool {
-        let members = self.roster.members().iter();
-        let mut keys =
-            members.flat_map(|it| [Some(it.key), self.roster.second_key(&it.name)]).flatten();
-        let revoked =
-            |it: &Self| it.record.trust.auditors.iter().filter(|it| it.is_revoked()).count();
-        let is_no_weaker = match self.weakening_of(before) {
-            // The auditors that are left may be too few for the old demand.
-            Some(Weakening::LowersDemand) => revoked(self) > revoked(before),
-            weakening => weakening.is_none(),
-        };
-        keys.all(|key| before.roster.admit(&key).is_some())
-            && is_no_weaker
-            && self.record.order.is_none()
-            && self.record.links_last_ms == before.record.links_last_ms
-            && self.rules() == before.rules()
-            && self.record.signers == before.record.signers
-    }
-
     /// One that `before` lacks, unless it is listed only as withdrawn.
     pub fn new_ledger_key(&self, before: &Trust) -> Option<PublicKey> {
         let keys = self.record.trust.ledger_keys.iter();
@@ -160,6 +148,7 @@ impl SignedRecord {
                 (was.key, &was.name, was.form) == (now.key, &now.name, now.form)
                     && was.plain_groups() == now.plain_groups()
                     && was.first_batch() <= now.first_batch()
+                    && (now.is_withdrawn() || !was.is_withdrawn())
                     && now.earlier_terms().eq(was.earlier_terms())
             })
         };

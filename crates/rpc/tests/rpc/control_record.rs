@@ -5,8 +5,8 @@ use rootbook_protocol::{
 };
 use rootbook_rpc::ControlRefusal::*;
 use rootbook_rpc::{
-    BatchRules, ControlRecord, ControlRefusal, HistoryOrder, Member, Role, Roster, SignedRecord,
-    Signer, Weakening,
+    BatchRules, ControlRecord, ControlRefusal, HistoryOrder, Member, Role, Roster, ShutOut,
+    SignedRecord, Signer, Weakening,
 };
 
 const ANN: u8 = 1;
@@ -57,6 +57,7 @@ fn first(needs_two: bool) -> SignedRecord {
         roster_file: roster_of("ledger-1", Role::Ledger, 40),
         authorities: String::new(),
         trust,
+        unmarked: Vec::new(),
         handover: None,
         order: None,
         links_last_ms: Some(60_000),
@@ -123,14 +124,86 @@ fn a_weakening_needs_two_people_once_that_is_set() {
     }
 }
 
-#[test]
-fn a_lower_demand_passes_for_urgent_only_beside_a_revocation() {
+fn shut_out(edit: impl Fn(&mut ControlRecord)) -> Option<ShutOut> {
     let current = first(false);
     let mut next = current.record().clone();
-    next.trust.require[0].at_least = 0;
-    assert!(!signed(next.clone(), &[ANN]).only_shuts_out(&current));
-    next.trust.auditors[0].last_batch = Some(BatchNumber(9));
-    assert!(signed(next, &[ANN]).only_shuts_out(&current));
+    edit(&mut next);
+    ShutOut::of(&signed(next, &[ANN]), &current)
+}
+
+#[test]
+fn a_record_that_does_more_than_shut_keys_out_waits_for_the_anchor() {
+    let revoke: Edit = |it| it.trust.auditors[0].last_batch = Some(BatchNumber(9));
+    let lower: Edit = |it| it.trust.require[0].at_least = 0;
+    assert!(shut_out(revoke).is_some());
+    assert!(shut_out(|_| {}).is_none());
+    assert!(shut_out(lower).is_none());
+    assert!(shut_out(|it| [revoke, lower].iter().for_each(|edit| edit(it))).is_some());
+    let edits: [Edit; 9] = [
+        |it| it.trust.require[0].at_least += 1,
+        |it| it.roster_file = roster_of("ledger-1", Role::Ledger, 41),
+        |it| it.roster_file = roster_of("ledger-1", Role::Relay, 40),
+        |it| it.trust.ledger_keys.push(LedgerKey::new(key(STRANGER).public())),
+        |it| it.signers.truncate(2),
+        |it| it.needs_two = true,
+        |it| it.authorities.push('a'),
+        |it| it.order = Some(HistoryOrder::Pin(BatchNumber(3))),
+        |it| {
+            it.trust.require[0].at_least = 0;
+            it.trust.auditors.push(auditor("c", STRANGER));
+        },
+    ];
+    for (place, more) in edits.into_iter().enumerate() {
+        assert!(
+            shut_out(|it| [revoke, more].iter().for_each(|edit| edit(it))).is_none(),
+            "{place}"
+        );
+    }
+}
+
+#[test]
+fn shut_outs_add_up_alike_in_any_order_and_undo_nothing() {
+    let edits: [Edit; 3] = [
+        |it| it.trust.auditors[0].last_batch = Some(BatchNumber(9)),
+        |it| {
+            it.trust.auditors[0].last_batch = Some(BatchNumber(7));
+            it.trust.auditors[0].groups.push(Auditor::RETIRED.into());
+        },
+        |it| {
+            let listed = LedgerKey::certifying(key(STRANGER).public());
+            it.trust.ledger_keys.push(LedgerKey { certifies: false, ..listed });
+        },
+    ];
+    let all = edits.map(|edit| shut_out(edit).unwrap());
+    let mut expected = first(false).record().clone();
+    expected.trust.auditors[0].last_batch = Some(BatchNumber(7));
+    edits[2](&mut expected);
+    for order in [[0, 1, 2], [1, 0, 2], [2, 1, 0], [0, 2, 1], [1, 2, 0], [2, 0, 1]] {
+        let mut trust = first(false).record().trust.clone();
+        order.iter().chain(&order).for_each(|&one| all[one].end_keys_in(&mut trust));
+        assert_eq!(trust, expected.trust);
+    }
+    let whole = signed(expected, &[ANN]);
+    assert!(all.iter().all(|it| it.is_made_by(&whole) && it.is_made_by(&it.record)));
+    assert!(!all[0].is_made_by(&all[1].record) && !all[1].is_made_by(&all[0].record));
+}
+
+#[test]
+fn only_a_key_that_was_revoked_before_the_first_record_can_be_called_not_stolen() {
+    let unmarked = vec![key(REVOKED).public()];
+    let current = signed(ControlRecord { unmarked, ..first(true).record().clone() }, &[ANN]);
+    let mut next =
+        ControlRecord { number: 1, previous: current.digest(), ..current.record().clone() };
+    next.trust.auditors[1].groups.push(Auditor::RETIRED.into());
+    let weakening = Weakening::AddsCosigner;
+    let judge = |signers| signed(next.clone(), signers).check_follows(Some(&current));
+    assert_eq!(judge(&[ANN]), Err(NeedsSecondSigner { weakening }));
+    assert_eq!(judge(&[ANN, BO]), Ok(()));
+    let late: Edit = |it| it.unmarked.push(key(REVOKED).public());
+    assert_eq!(
+        verdict(true, &[ANN, BO], late),
+        Err(UndoesRetirement { key: key(REVOKED).public() })
+    );
 }
 
 #[test]

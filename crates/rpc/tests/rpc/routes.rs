@@ -51,6 +51,8 @@ const USUAL: &str = "
     LWRPOBEMK- GET /v1/control?from=0
     ------E--- POST /v1/control
     ------E--- POST /v1/control-proposal
+    LWRPOBEMK- GET /v1/shut-outs
+    LWRP--E--- POST /v1/shut-outs
     ------E--- POST /v1/keys/next
     ------E--- POST /v1/keys/certificate
     ------E--- POST /v1/keys/signing
