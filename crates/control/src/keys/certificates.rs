@@ -13,9 +13,10 @@ use rootbook_admin::addresses::parse_address;
 use rootbook_admin::cluster::{AUTHORITY_KEY, EXCHANGE};
 use rootbook_admin::own_keys::{Certificates, NextKeys};
 use rootbook_client::folder::SignedRoster;
+use rootbook_client::status::status;
 use rootbook_io::Retry;
 use rootbook_protocol::PublicKey;
-use rootbook_rpc::{Authority, CallError, Member, NodeKey, Role, Roster, Route, Transport};
+use rootbook_rpc::{Authority, CallError, Member, NodeKey, Role, Roster, Route, State, Transport};
 use serde::Serialize;
 
 use crate::files::Readers;
@@ -235,6 +236,7 @@ impl Control {
             names.retain(|name| changing(&roster).all(|it| it.name != *name));
             if !names.is_empty() {
                 self.add_certificates(&names, false).await?;
+                self.require_auditors_follow(&names).await?;
             }
         }
         let used = self.use_certificates().await?;
@@ -245,6 +247,19 @@ impl Control {
         tokio::time::sleep(DIALLERS_PAUSE).await;
         self.spread().await?;
         Ok((self.retire_certificates().await?, true))
+    }
+
+    /// Auditors know feed servers by their keys. One of 0.3.0, or another program, fetches no roster, so
+    /// it must be sent the one that lists both. Those give no version, and nor do some that would fetch it.
+    async fn require_auditors_follow(&self, renewed: &[String]) -> Result<()> {
+        if !self.roster()?.feed_servers().any(|it| renewed.contains(&it.name)) {
+            return Ok(());
+        }
+        let nodes = status(&self.transport()?).await.nodes.into_iter();
+        let running = nodes.filter(|it| it.role.is_auditor() && it.state != State::Down);
+        let auditors = Vec::from_iter(running.filter(|it| it.version.is_none()).map(|it| it.name));
+        ensure!(auditors.is_empty(), Refused::RosterByHand { auditors });
+        Ok(())
     }
 
     /// Whether the operator has the member's folder. Its keys are then made here, so that the copy stays of use.

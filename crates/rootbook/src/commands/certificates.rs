@@ -63,8 +63,8 @@ impl Certificates {
                 (
                     rotated,
                     "Renewed the key of",
-                    "The old ones are shut out. Now send exchange/roster.toml to the support desk and to auditors of \
-                     earlier releases: without it they reach no server after their next restart.",
+                    "The old ones are shut out. Now send exchange/roster.toml to the support desk, and to any stopped \
+                     auditor that follows no control record: without it they reach no server.",
                 )
             }
             Self::Add(Add { cluster, names, authority }) => (

@@ -155,6 +155,26 @@ fn auditors_of_the_release_follow_and_cosign_and_its_users_verify() {
     assert_eq!(mixed.verify(&shell.read("totals.json"))["batch"], site.saved());
 }
 
+/// `renew` once went straight through, and they were cut off at their next connection.
+#[test]
+fn certificates_are_renewed_only_once_auditors_of_the_release_have_been_sent_the_roster() {
+    let mixed = Mixed::running("");
+    let shell = &mixed.site.shell;
+    mixed.assert_followed();
+    shell.run("certificates renew -c c prover-1").succeeds();
+    shell.run("certificates renew -c c").fails_with("regulator, maker may fetch no roster");
+    mixed.restart("relay-1");
+    mixed.assert_followed();
+
+    mixed.hand_out_files();
+    shell.run("certificates renew -c c").succeeds();
+    mixed.restart("relay-1");
+    mixed.assert_followed();
+    mixed.stop_outsiders();
+    mixed.start_outsiders();
+    mixed.assert_followed();
+}
+
 /// They never ask for evidence.
 #[test]
 fn auditors_of_the_release_are_fed_nothing_after_a_proven_fork_until_it_is_withdrawn() {
