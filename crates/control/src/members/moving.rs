@@ -100,10 +100,16 @@ impl Control {
 
         let others = old.with_role(Role::Ledger).filter(|it| it.name != name);
         let others = Vec::from_iter(others.cloned());
+        // Otherwise each could be shut out in turn, with none left to take the tokens.
+        let transport = self.transport()?;
+        let ask = |it: &Member| {
+            transport.peer(&it.name).get(Route::Status.path()).timeout(ANSWER_PATIENCE).send()
+        };
         ensure!(
-            !others.is_empty(),
-            "{name}'s folder is not here, and no other ledger node could give its new machine the \
-             keys: copy the folder here, or add a ledger node first"
+            member.role != Role::Ledger
+                || join_all(others.iter().map(ask)).await.iter().any(Result::is_ok),
+            "nothing is changed. {name}'s folder is not here, and no other ledger node answers that \
+             could give its new machine the keys: start one, or copy the folder here"
         );
         let share = self.share_of_new_node(host)?;
         let placement = Placement {

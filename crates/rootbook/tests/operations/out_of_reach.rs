@@ -202,6 +202,20 @@ fn a_node_whose_folder_is_not_here_is_moved_by_a_token() {
     site.assert_sound();
 }
 
+/// Each was once shut out in turn, and the operator was told to wipe it.
+#[test]
+fn no_ledger_node_is_moved_by_a_token_while_no_other_could_take_that() {
+    let site = running_out_of_reach(Shell::with_cluster(SMALL));
+    let shell = &site.shell;
+    LEDGERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    let line = |name| format!("move -c c {name} --to 127.0.0.1:{} --gone", own_ports());
+    shell.run(&line("ledger-1")).fails_with("no other ledger node answers");
+    site.start("ledger-3");
+    shell.wait_for_node("ledger-3", "joining", None);
+    ["ledger-1", "ledger-2"].into_iter().for_each(|name| _ = shell.run(&line(name)).succeeds());
+    shell.run(&line("ledger-3")).fails_with("no other ledger node answers");
+}
+
 /// A repeat was once refused as a thief's, since it had drawn another claim.
 #[test]
 fn a_join_that_is_killed_once_its_token_is_noted_can_be_repeated() {
