@@ -39,6 +39,7 @@ use rootbook_protocol::{
 };
 use rootbook_protocol::{Secret, SliceSummary, Slicing};
 use rootbook_submit::{Kind, Malformed};
+use tokio::time::Instant;
 
 pub use self::error::StageError;
 pub(crate) use self::open_batch::Open;
@@ -209,6 +210,7 @@ impl Replica<OpenRecord> {
             lanes: self.settings.lanes(),
             workers: self.host.workers.clone(),
             reader: self.reader.clone(),
+            opened_at: Instant::now(),
         });
         self.open = Some(Open { partitioner: None, slices });
     }

@@ -10,6 +10,7 @@ use rootbook_io::Workers;
 use rootbook_protocol::{AssetList, Digest, OpenRecord, SliceSummary};
 use rootbook_store::Error;
 use rootbook_submit::BadRows;
+use tokio::time::Instant;
 
 use super::share::{Encoded, Share};
 use super::tagging::Run;
@@ -29,6 +30,10 @@ const FEW_ROWS: usize = 32;
 /// Steps wake one more thread for every so many rows. Until the close nobody is waiting, and waking
 /// a thread costs as much as some tens of rows.
 const ROWS_A_STEPPING_THREAD: usize = 1024;
+/// Rows that come faster than this are of a batch that was closed before it was sent, so somebody
+/// is waiting already. No steady stream has so many.
+const RUSH_ROWS_A_MILLISECOND: f64 = 1300.0;
+const ROWS_A_RUSHING_THREAD: usize = 128;
 const ROWS_A_CLOSING_THREAD: usize = 32;
 /// A thread hashes this many slices' bytes side by side, which nearly fills 32 lanes.
 const HASHED_TOGETHER: usize = 10;
@@ -86,6 +91,7 @@ pub struct OpenBatch {
     pub workers: Arc<dyn Workers>,
     /// Damaged slices are reported here.
     pub reader: Reader,
+    pub opened_at: Instant,
 }
 
 /// One slice of a batch that is closed.
@@ -112,6 +118,7 @@ impl OpenBatch {
     ) -> Result<(), StageError> {
         let runs = std::mem::take(&mut self.runs);
         let step_rows = STEP_ROWS.max(self.earlier_rows / self.shares.len() / MOST_STEPS);
+        let rows_a_thread = self.rows_a_thread();
         let (mut due, mut due_rows) = (Vec::new(), 0);
         for (slice, share) in slices.zip(&mut self.shares) {
             let coming: usize = runs.iter().map(|run| run.in_slice(slice.number()).len()).sum();
@@ -125,7 +132,7 @@ impl OpenBatch {
                 due_rows += waiting;
             }
         }
-        let threads = due_rows.div_ceil(ROWS_A_STEPPING_THREAD);
+        let threads = due_rows.div_ceil(rows_a_thread);
         let stepped = self.workers.share_out(threads, due.into_iter(), |due| {
             for (slice, share, runs) in due {
                 share.gather(slice, runs);
@@ -137,6 +144,12 @@ impl OpenBatch {
             Ok(())
         });
         stepped.into_iter().collect()
+    }
+
+    fn rows_a_thread(&self) -> usize {
+        let open_ms = self.opened_at.elapsed().as_secs_f64() * 1e3;
+        let is_rush = self.rows as f64 > RUSH_ROWS_A_MILLISECOND * open_ms;
+        if is_rush { ROWS_A_RUSHING_THREAD } else { ROWS_A_STEPPING_THREAD }
     }
 
     /// One pass, in which a thread takes each of its slices from the last rows to the digests.
