@@ -84,7 +84,7 @@ At full size on 8 cores that close takes 2.1 ms, against a floor of about 0.6. I
 ## What was left out
 
 - **Having the restart cache share its records with the feed's.** That saves 54 bytes of 444, and has a start read every delta since the oldest segment.
-- **Merging a draft where it lies,** in place of copying it. By the samples it would spare about 1 ms of the 13.5, and leave spare room in every delta that the feed holds. It was written, and not timed.
+- **Merging a draft where it lies,** in place of copying it. By the samples it would spare about 1 ms of the 13.5, and leave spare room in every delta that the feed holds. It was later timed, and [gained nothing](a-whole-batch.md#tried-and-left-out).
 - **Larger steps early in a batch.** They fill the lanes, but a close that comes sooner than the last one did would find thousands of rows waiting. It was not built.
 
 ## Next, in order
