@@ -24,6 +24,9 @@ use crate::{ApplyError, Damage, Error};
 /// Buckets that are taken from fetch to hash together: enough to overlap the misses and fill the
 /// lanes, few enough to stay in the cache.
 const GROUP: usize = 128;
+/// Enough to fill a disk's queue. A thread that asked for all its buckets at once would wait for room in
+/// that queue, and then hash while the disk stood idle.
+const GROUPS_READ_AHEAD: usize = 2;
 /// About the most that are asked ahead for at a time.
 const LINES_A_CELL: usize = 24;
 
@@ -92,17 +95,18 @@ pub fn step<R: Hashable, E>(
         }
     }
     starts.push(paths.len());
-    state.segment.start_reading(cells.iter().copied());
 
     let mut step = Step::new(shared, tip, max_bucket, paths.len());
     // While a group is hashed, the next one's buckets are fetched, and where those after that lie.
     let size = cells.len().div_ceil(cells.len().div_ceil(GROUP).max(1)).max(1);
     let group = |number: usize| cells.chunks(size).nth(number).unwrap_or_default();
+    state.segment.start_reading(cells.iter().copied().take(GROUPS_READ_AHEAD * size));
     state.prefetch_cells(group(0), &mut step.ahead);
     step.ahead.flush();
     state.prefetch_buckets(group(0), &mut step.ahead);
     state.prefetch_cells(group(1), &mut step.ahead);
     for (number, cells) in cells.chunks(size).enumerate() {
+        state.segment.start_reading(group(number + GROUPS_READ_AHEAD).iter().copied());
         step.ahead.flush();
         let heads = Vec::from_iter(cells.iter().map(|&cell| tree.head(cell)));
         if heads.iter().any(|head| head.newest_change() > tip.version.changes) {
