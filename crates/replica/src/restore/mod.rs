@@ -471,7 +471,11 @@ impl<R: StoredRecord> Restore<'_, R> {
         let ceiling = *reader.compaction().ceiling_bytes.lock();
         let held = ceiling.and(host.metrics.heap().process()).and_then(|it| it.held_bytes());
         let unused = ceiling.zip(held).map(|(ceiling, held)| ceiling.saturating_sub(held));
-        settings.stride_bytes(uncompacted + leaves, unused, host.workers.compute_threads())
+        let bytes =
+            settings.stride_bytes(uncompacted + leaves, unused, host.workers.compute_threads());
+        // Leaves hold a stride twice, as deltas and as runs. They read no disk, so a long one gains little.
+        let has_only_leaves = leaves > 0 && self.replica.slices.values().all(Slice::has_leaves);
+        if has_only_leaves { bytes.div_ceil(4) } else { bytes }
     }
 
     /// Brings the slices to the stride's last batch.

@@ -3,6 +3,8 @@
 //! Segments that are pushed out of the page cache come back a fault at a time, and the node then never
 //! catches up. Changes that wait for compaction are the one large part of the heap that can give way.
 //! So they get what the rest of it leaves. `journal/real-memory.md` has the measurements.
+//!
+//! Beside leaves, only the runs that wait for their logs can give way: see `journal/flooded-auditors.md`.
 
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ use tokio::time::Instant;
 const PARTS: u64 = 29;
 /// Segments that are not mapped have a use for all the page cache that they can get.
 const PARTS_WITH_NONE_MAPPED: u64 = 27;
+/// Leaves need no page cache but for their merges.
+const PARTS_WITH_LEAVES: u64 = 30;
 /// The pages that are given back must be mapped and zeroed again, which batches wait for.
 const GIVING_PAUSE: Duration = Duration::from_secs(2);
 /// After a burst, its room goes back to the changes at this part of the share for each look. Packing comes
@@ -43,6 +47,17 @@ impl MemoryWatch {
         now: Instant,
     ) -> Option<Outlook> {
         self.weigh(process, (backlog.ready_bytes, backlog.mapped_bytes), now)
+    }
+
+    /// For a node that holds leaves: whether its heap is over the ceiling, even without what was freed.
+    pub fn is_tight(&mut self, process: &dyn Process, now: Instant) -> bool {
+        let ceiling_bytes = process.share_bytes() / 32 * PARTS_WITH_LEAVES;
+        let is_over = || process.held_bytes().is_some_and(|held| held > ceiling_bytes);
+        if is_over() && self.looked_at.is_none_or(|then| now >= then + GIVING_PAUSE) {
+            self.looked_at = Some(now);
+            process.give_back();
+        }
+        is_over()
     }
 
     fn weigh(
@@ -129,6 +144,19 @@ mod tests {
     #[test]
     fn changes_get_what_the_rest_leaves_and_freed_memory_is_not_held_against_them() {
         assert_eq!(rooms_mib(&[[3000, 10_000, 2500]]), [(Some(5000), 0)]);
+    }
+
+    #[test]
+    fn beside_leaves_freed_memory_is_given_back_only_over_the_ceiling() {
+        let (process, mut watch) = (Fake::default(), MemoryWatch::default());
+        let mut now = Instant::now();
+        let looks = [[29_000, 900], [29_500, 900], [30_100, 900]].map(|[used, freed]| {
+            process.used.store(used * MIB, Relaxed);
+            process.freed.store(freed * MIB, Relaxed);
+            now += GIVING_PAUSE;
+            (watch.is_tight(&process, now), process.freed.load(Relaxed) / MIB)
+        });
+        assert_eq!(looks, [(false, 900), (false, 0), (true, 0)]);
     }
 
     #[test]

@@ -52,6 +52,8 @@ struct Shared<R> {
     saving: Arc<tokio::sync::Mutex<Saving>>,
     /// Held while the logs are relieved.
     relieving: Arc<tokio::sync::Mutex<()>>,
+    /// Whether a node with leaves is [near the end of its memory](MemoryWatch::is_tight).
+    is_tight: AtomicBool,
 }
 
 #[derive(Default)]
@@ -108,6 +110,7 @@ impl<R: StoredRecord> Upkeep<R> {
             jobs: Arc::new(jobs.into()),
             saving: Arc::default(),
             relieving: Arc::default(),
+            is_tight: AtomicBool::new(false),
         }))
     }
 
@@ -128,13 +131,18 @@ impl<R: StoredRecord> Upkeep<R> {
     }
 
     /// Returns once the runs that wait for the logs, and `staged_bytes` more, are within their memory.
-    /// That holds a writer to the disk's pace. Safe to cancel.
+    /// That holds a writer to the disk's pace. With little memory left they get half as much, and are
+    /// appended at once. Safe to cancel.
     pub async fn room_for_runs(&self, staged_bytes: u64) {
         loop {
             let logs = self.0.sound_logs();
             let unlogged = Unlogged::of(&logs, staged_bytes);
+            let (most_unhurried, most) = match self.0.is_tight.load(Relaxed) {
+                true => (Unlogged::None, Unlogged::Small),
+                false => (Unlogged::Small, Unlogged::Large),
+            };
             // A step appends too, but only between its merges, which take a second each.
-            if Unlogged::of(&logs, 0) > Unlogged::Small
+            if Unlogged::of(&logs, 0) > most_unhurried
                 && let Ok(alone) = self.0.relieving.clone().try_lock_owned()
             {
                 let relieve = move || {
@@ -143,7 +151,7 @@ impl<R: StoredRecord> Upkeep<R> {
                 };
                 self.0.workers.spawn(Lane::Disk, Box::new(relieve));
             }
-            if unlogged < Unlogged::Full {
+            if unlogged <= most {
                 return;
             }
             sleep(LOGS_PAUSE).await;
@@ -219,10 +227,11 @@ impl<R: StoredRecord> Shared<R> {
 
     fn fit_cycle(&self, memory: &mut MemoryWatch, limit: BatchNumber, now: Instant) {
         let (slices, compaction) = (self.sound_slices(), self.reader.compaction());
+        let has_leaves = !self.sound_logs().is_empty();
         let mut is_making_room = false;
         if let Some(mut backlog) = Backlog::of(&slices, limit) {
             // Leaves take nearly all of the memory, and cannot give any back.
-            let process = self.metrics.heap().process().filter(|_| self.sound_logs().is_empty());
+            let process = self.metrics.heap().process().filter(|_| !has_leaves);
             let outlook = process.and_then(|process| memory.look(process, &backlog, now));
             let memory_bytes = outlook.as_ref().and_then(|it| it.room_bytes);
             let delta_bytes = *compaction.delta_room_bytes.lock();
@@ -235,6 +244,8 @@ impl<R: StoredRecord> Shared<R> {
             self.waiting_bytes.set(backlog.ready_bytes as f64);
         }
         compaction.is_making_room.send_replace(is_making_room);
+        let process = self.metrics.heap().process().filter(|_| has_leaves);
+        self.is_tight.store(process.is_some_and(|it| memory.is_tight(it, now)), Relaxed);
     }
 
     /// Returns whether a segment was finished.

@@ -33,6 +33,7 @@ const MOST_IN_A_ROUND: usize = 8;
 /// How the runs that are in memory stand to their share of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Unlogged {
+    None,
     Small,
     /// The logs should be [relieved](Merger::relieve).
     Large,
@@ -43,9 +44,10 @@ pub enum Unlogged {
 impl Unlogged {
     /// `staged_bytes` are those of runs that are yet to be published.
     pub fn of<R: Hashable>(logs: &[Log<R>], staged_bytes: u64) -> Self {
-        let Some(first) = logs.first() else { return Self::Small };
+        let Some(first) = logs.first() else { return Self::None };
         let share = first.0.store.waiting_bytes();
         match logs.iter().map(|log| log.sizes().due_bytes).sum::<u64>() + staged_bytes {
+            0 => Self::None,
             bytes if bytes > share => Self::Full,
             bytes if bytes > share / 2 => Self::Large,
             _ => Self::Small,
