@@ -52,6 +52,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Node storage](node-storage.md)
 - [The in-place engine](in-place-engine.md)
 - [Auditors keep leaves](leaves.md)
+- [Auditors in a flood](flooded-auditors.md)
 - [A ledger with many assets](many-assets.md)
 - [What a change costs a ledger node and a proof server](written-bytes.md)
 - [Hashing at the processor's limit](hashing.md)

@@ -69,3 +69,27 @@ One run each at 30 million entries, on 8 cores, with compaction's longer cycle. 
 | NOMT | 161 | 1,243 | 2,244 | 424 | 59,000 | 12; 92 |
 
 QMDB was much quicker here than before, and Rootbook little. Ten times would be 4.5 ms, which is about what the hashes alone take.
+
+## Against QMDB 2026.12.0
+
+This release keeps its tree's nodes out of its files, and writes half as much. These are three runs on 8 cores of a quiet Zen 3, which has no AVX-512:
+
+```sh
+WITHOUT_JMT=1 taskset -c 0-7 bench/peers/run --entries 30000000 --warm-up 150 --batches 100 --systems rootbook,qmdb,qmdb-any
+```
+
+| System | To root, p50 in ms | Durable, p50 | CPU a batch, ms | Written | Memory | Proofs a second |
+|---|---|---|---|---|---|---|
+| Rootbook | 15.1, 14.7, 14.8 | 15.5, 14.8, 15.0 | 122, 115, 117 | 4.2 MB | 4.6 GB | 410,000 to 416,000 |
+| QMDB | 46.6, 59.1, 41.7 | 64.3, 83.7, 56.7 | 148, 180, 138 | 5.7 MB | 12.8 GB | 39,000 to 52,000 |
+| `qmdb-any` | 19.7, 18.9, 16.5 | 41.4, 37.5, 30.2 | 92, 85, 75 | 5.7 MB | 12.7 GB | |
+
+| Within each run | Times sooner to a root | Times sooner durable | Our CPU over theirs |
+|---|---|---|---|
+| QMDB | 3.1, 4.0, 2.8 | 4.2, 5.6, 3.8 | 0.82, 0.64, 0.85 |
+| `qmdb-any` | 1.3, 1.3, 1.1 | 2.7, 2.5, 2.0 | 1.3, 1.4, 1.6 |
+
+**The aim was three times sooner than its quickest form, with half its CPU, and that is missed.** It would take 5.5 to 6.6 ms and 38 to 46 ms of CPU, which is under 0.9 µs a change.
+The commitment stands in the way. QMDB appends, so a batch's changes are neighbours in its tree and share nearly all their nodes. Ours lie at random, and at this size each has about ten nodes of its own,
+beside its path, value and leaf. That is what makes our root depend on the balances alone, and lets it prove absence. Those hashes alone take about 4.5 ms on 8 cores, as above, which is 36 ms of CPU.
+QMDB's memory is mostly the page cache that the harness gives it.

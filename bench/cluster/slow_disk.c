@@ -1,5 +1,5 @@
 /* Preloaded into a node: while the file $SLOW_DISK exists, each sync under $SLOW_DISK_UNDER takes 40 ms
- * more, and each write there goes at 20 MB a second. */
+ * more, and each write there goes at 20 MB a second. Compile with -D for other figures. */
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
@@ -7,7 +7,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-enum { SYNC_US = 40000, BYTES_PER_US = 20 };
+#ifndef SYNC_US
+#define SYNC_US 40000
+#endif
+#ifndef BYTES_PER_US
+#define BYTES_PER_US 20
+#endif
 
 static void wait_if_slow(int descriptor, size_t microseconds) {
     const char *flag = getenv("SLOW_DISK"), *folder = getenv("SLOW_DISK_UNDER");

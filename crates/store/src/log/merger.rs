@@ -260,14 +260,15 @@ fn due_for_merging<R: Hashable>(logs: &[Log<R>]) -> (Vec<usize>, bool) {
     let largest = all().map(|sizes| sizes.segment_bytes).max().unwrap_or(0);
     // The rest of what the logs could have takes the batches that come during a round.
     let room = free_bytes(logs).saturating_add(logged).saturating_sub(SPARE_SEGMENTS * largest);
-    let room = room / 5 * 4;
+    let room = room / 8 * 7;
     // On a small ledger, a merge's syncs cost more than its bytes.
     let wanted = segments.max(settings.fold_cycle_changes.saturating_mul(R::BYTES as u64)) / 2;
     let allowed = room.clamp(segments / LEAST_SHARE, wanted);
     let most_runs = settings.fold_cycle_batches.saturating_mul(RUNS_A_CYCLE_BATCH);
 
     let mut left: u64 = all().map(length).sum();
-    let is_late = left > allowed + allowed / 8;
+    // A late round takes cores from the batches, so it is kept to a few merges.
+    let is_late = left > allowed + allowed / 16;
     let mut due = Vec::new();
     for (log, sizes) in &sized {
         // Logs reach their most runs together, and are in no hurry.
