@@ -41,7 +41,14 @@ Leaves could take eleven twelfths of 16,000 MiB, and the system takes about 400 
 A disk that is busy with merges makes syncs slow, so the first three filled together. Before each batch the follower now waits until staged and waiting runs are within one count of bytes.
 Compute threads no longer append, and so never wait for a merge's lock. On machines under 12 GiB the plan also leaves 2 KiB for each change of the largest batch.
 
-**The kill itself was not reproduced** on one machine, whose syncs stayed quick. There the heap was about 400 to 650 MiB above the leaves, before and after.
+It shows only with a slow disk. These are an open auditor with about 660 MiB of leaves, once each. The slow disk is `bench/cluster/slow_disk.c`, with a second for each sync and 100 MB a second for writes.
+
+| MiB of heap above the leaves | Before | With the count of bytes |
+|---|--:|--:|
+| A quick disk | 600 | 620 |
+| The slow disk | **1,440** | 750 |
+
+On that disk it replays 380,000 changes a second where it replayed 600,000, because it now waits for the disk. The ceiling at 15,000 does not act at this size.
 
 | The allocator keeps freed memory, busy, open | Heap, MiB | µs a change |
 |---|--:|--:|
@@ -62,8 +69,26 @@ Logging only the 64 bits that place an entry would make that three times. It was
 ## The start
 
 A start read 19 GB through the page cache while it asked for 14 GB of huge pages. Once the cache had filled the memory, the kernel had to clear and compact for each one.
-On the full-size machines a blind start took longer than an open one, which hashes a third more and reads less. That points at the kernel or the disk, and not at hashing.
-Files that the cache cannot keep are now dropped from it behind the reader, at a start and in a merge. One machine with memory to spare cannot show the gain.
+On the full-size machines a blind start took longer than an open one, which hashes a third more and reads less. So I blamed the kernel.
+Files that the cache cannot keep are now dropped from it behind the reader, at a start and in a merge. The run below suggests that this was right for the blind form only.
+
+## At full size
+
+Six auditors ran with the first changes above, but without the ceiling at 15,000 and the shorter strides. The flood lasted two minutes, and the ledger made 850,000 to 970,000 changes a second.
+
+| | Blind, four machines | Open, two |
+|---|---|---|
+| Most heap, MiB | About 15,100, with 330 left to the system | About 14,900 |
+| Killed; "no storage space" | None; none | None; none |
+| µs a change, over the flood | 3.1, 3.4, 3.8 and 4.0 | 3.3 and 3.8 |
+| Start in s, twice with earlier builds | 37 to 51; 49 to 55 | 37 and 41; 39 and 50 |
+| Start in s, with this one | 27, 31, 35 and 35 | 45 and 49 |
+
+**The targets are missed: 1.4 million a second blind, and a start in 30 s.** By those CPU times four cores give 1.0 to 1.3 million in either form, and no auditor held that.
+Auditors replayed 320,000 to 780,000 a second, because their streams kept changing source and throwing bytes away. The one that changed least did best, and the stalls that I looked at had memory and disk to spare.
+A start keeps 3.8 cores busy throughout. The same code took 2.3 and 2.8 µs on the last run's machines, so hosts differ by more than these changes gain.
+
+A late round had five merges, and took half of the cores for four seconds. It now comes at half the excess, and the logs get seven eighths of their room. Neither has been timed.
 
 ## What stands in the way
 
@@ -74,4 +99,12 @@ A blind change takes 3.2 µs of the engine's time on the busy Xeon, and an open 
 | `hash_each` without clearing its output, and a start that sets each cell's head once | 1 to 2%, which is noise. Left out. |
 | Cells one level finer, with the two levels above them not stored | 23 nodes for 31, by arithmetic. It takes 256 MiB more, which the blind form lacks. |
 | Each fork stores its two children's hashes, XORed | The memory of the leaves alone then gives every sibling, from the old leaf. But an insert has no old leaf, and neither has the blind form. |
+| 20 GiB for the auditor | Buckets of 9, which [took 2.1 µs for 3.5](leaves.md#how-strong-the-blind-check-is). It is the plain way to 1.4 million. |
 | Saving the cells' hashes, for a start | A cell is touched every three minutes at the usual rate. A copy every 30 s would more than double the writes. |
+
+## Next, in order
+
+1. Run the flood again at full size once streams stay with their source, for long enough that every log has been merged, and kill an auditor in it.
+2. Start sooner. Only hashing less would do, and no cheap way is known: see the table above.
+3. Merge a blind slice without decoding its records, and read it in huge pages. Merges take about a sixth of the CPU on a disk of 24 GB.
+4. A node with both kinds of slice fits its records' cycle to the plan, and not to the memory that is really in use.

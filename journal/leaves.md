@@ -116,9 +116,8 @@ A disk with room for 1.4 times the segments, which is 27 GB blind, took between 
 
 ## Next, in order
 
-1. Run the whole process at 300 million entries under a 16 GiB limit, with a kill. Only the engine has been run in that proportion. Watch the twelfth of the memory that is left: evidence, an own history and
-   eight new pieces beside outdated slices all draw on it. Look at the worst batch too.
+1. The whole process has since run [in a flood at full size](flooded-auditors.md). Evidence, an own history and eight new pieces beside outdated slices have not, and all draw on the twelfth of the memory that is left.
 2. Build a refitted slice in the background. Batches now wait for it, about 1.5 s for each four slices of full size, when a ledger has doubled or memory runs short.
 3. Look a twin up by searching the segment and runs. It now reads the slice up to that cell, for up to a second.
-4. A start hashes every record. Saving the cells' hashes with each merge would spare the inner nodes, which are three fifths of its hashing.
+4. A start hashes every record. Cells' hashes that were saved with each merge would spare three fifths of that, but only while the log is short.
 5. Short slices for leaves in the slices that keep records, if mixed auditors prove common.
