@@ -4,8 +4,9 @@
 #   SCALE=4 bench/cluster/flood.sh target/release/rootbook
 #
 # SCALE divides the entries, the memory, the batches and the time between them, so a cycle of compaction
-# is that much shorter. Each node has eight cores, and the whole takes 28. Nothing limits the page cache, so
-# hold each heap against the ceiling that is printed. With PROFILES=FOLDER, perf samples both nodes.
+# is that much shorter. Each node has eight cores, and the whole takes 28, unless all share CORES.
+# Nothing limits the page cache, so hold each heap against the ceiling that is printed.
+# With PROFILES=FOLDER, perf samples both nodes.
 . "$(dirname "$0")/rig.sh"
 
 scale=${SCALE:-4}
@@ -16,7 +17,7 @@ memory_mib=$((32000 / scale))
 filling_s=$((180 / scale))
 measured_s=$((120 / scale))
 recovering_s=${RECOVERING_S:-$((200 / scale))}
-declare -A cores=([ledger-1]=0-7 [prover-1]=8-15 [relay-1]=16-19)
+declare -A cores=([ledger-1]=${CORES:-0-7} [prover-1]=${CORES:-8-15} [relay-1]=${CORES:-16-19})
 trees=(ledger-1 prover-1)
 
 metric() {
@@ -50,7 +51,7 @@ for node in "${!cores[@]}"; do start "$node" "${cores[$node]}"; done
 until_ready ledger-1
 until_ready prover-1
 
-taskset -c 20-27 "$rootbook" bench cluster -c "$cluster" --changes "$rows" --interval-ms $((500 / scale)) --streamed \
+taskset -c "${CORES:-20-27}" "$rootbook" bench cluster -c "$cluster" --changes "$rows" --interval-ms $((500 / scale)) --streamed \
     --seconds $((filling_s + measured_s + recovering_s)) --proof-rate 10000 --skip-final-root &>"$scratch/load.log" &
 pids[load]=$!
 until [ "$(metric ledger-1 batch)" -gt 0 ]; do kill -0 "${pids[load]}" && sleep 0.2 || exit 1; done
