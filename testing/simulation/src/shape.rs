@@ -295,6 +295,9 @@ impl Shape {
         settings.store.bucket_capacity = 4;
         if self.has_caches {
             settings.store.cache_from_records = 0;
+        } else {
+            // As in a flood, a proof server then restarts from its own deltas.
+            settings.store.cache_up_to_batch = 0;
         }
         // Or it would follow the real machine.
         settings.store.memory_mib = 1 << 20;
