@@ -17,10 +17,14 @@ fn record(first_byte: u8, value: u8) -> BlindRecord {
 }
 
 /// A slice with an entry in each of its four cells, of which the first has its hash in loom.
-fn genesis() -> Slice<BlindRecord> {
+fn genesis(serves_proofs: bool) -> Slice<BlindRecord> {
     let (slicing, assets) = (Slicing::new(0).unwrap(), AssetList::default());
-    let store =
-        Store::new(Arc::new(MemoryDisk::new()), slicing, slicing.all(), Settings::default());
+    let store = Store::new(
+        Arc::new(MemoryDisk::new()),
+        slicing,
+        slicing.all(),
+        Settings { serves_proofs, ..Settings::default() },
+    );
     let mut loader = store.load(0, BatchNumber(0)).unwrap();
     loader.push(&[0x00, 0x40, 0x80, 0xc0].map(|path| record(path, 1))).unwrap();
     let slice = loader.finish(&assets).unwrap().keep().unwrap();
@@ -36,6 +40,14 @@ fn genesis() -> Slice<BlindRecord> {
 
 /// Whether a proof at batch 0 is always right, while `write` overwrites a sibling on its way.
 fn always_holds(weakened: Option<Ordering>, write: fn(&mut Slice<BlindRecord>)) -> bool {
+    holds_with(true, weakened, write)
+}
+
+fn holds_with(
+    old_hashes: bool,
+    weakened: Option<Ordering>,
+    write: fn(&mut Slice<BlindRecord>),
+) -> bool {
     fn spawn<T: 'static + Send>(
         run: impl FnOnce() -> T + 'static + Send,
     ) -> loom::thread::JoinHandle<T> {
@@ -47,7 +59,7 @@ fn always_holds(weakened: Option<Ordering>, write: fn(&mut Slice<BlindRecord>)) 
     model.check(move || {
         MODEL.set(Some(Model { weakened, words: Vec::new() }));
         let is_right = spawn(move || {
-            let mut slice = genesis();
+            let mut slice = genesis(old_hashes);
             let (pinned, wanted) = (slice.reader().pin(BatchNumber(0)).unwrap(), record(0x40, 1));
             let writer = spawn(move || write(&mut slice));
             IS_READER.with(|is_reader| is_reader.set(true));
@@ -82,6 +94,25 @@ fn undo_and_stage(slice: &mut Slice<BlindRecord>) {
 fn an_old_proof_is_right_while_batches_are_published_and_undone() {
     assert!(always_holds(None, publish_and_stage));
     assert!(always_holds(None, undo_and_stage));
+}
+
+/// The first batch changes another cell, so the proof takes the sibling from the tree if it can.
+#[test]
+fn it_is_right_without_old_hashes_too() {
+    fn publish_another(slice: &mut Slice<BlindRecord>) {
+        slice.apply_records(BatchNumber(1), &AssetList::default(), &[record(0xc0, 2)]).unwrap();
+        slice.publish(BatchNumber(1)).unwrap();
+    }
+    assert!(holds_with(false, None, |slice| {
+        publish_another(slice);
+        change(slice, 2);
+        slice.publish(BatchNumber(2)).unwrap();
+    }));
+    assert!(holds_with(false, None, |slice| {
+        publish_another(slice);
+        change(slice, 2);
+        slice.discard_after(BatchNumber(1));
+    }));
 }
 
 #[test]

@@ -4,8 +4,8 @@ use rootbook_hash::Hashable;
 use rootbook_protocol::{AssetList, Hash, Leaf, Path, PathProof, Subtree};
 
 use crate::Error;
-use crate::fetch::Entries;
-use crate::subtrees::{hash_all, walk_among};
+use crate::fetch::{Entries, Fetched};
+use crate::subtrees::{hash_ranges, walk_among};
 use crate::view::View;
 
 /// The siblings along a path, down to a node whose records were all read, and on among those.
@@ -85,12 +85,18 @@ fn walk<R: Hashable>(view: &View<R>, path: &Path, assets: &AssetList) -> Result<
             end: end.transpose()?,
         });
     }
-    let Entries { paths, records } = match old_head.filter(|_| level == grid.levels) {
+    if level < grid.levels {
+        let rows = rows_under(view, level, above(level), assets)?;
+        for (row, below) in rows.iter().rev().skip(1).zip(level + 1..) {
+            siblings.push(row[(above(below) ^ 1) as usize % row.len()].hash);
+        }
+    }
+    let Entries { paths, records } = match old_head {
         Some(head) => view.entries_from(cell..cell + 1, &[head])?,
-        None => view.entries(grid.cells(level, above(level)))?,
+        None => view.entries(cell..cell + 1)?,
     };
     let value_hashes = R::value_hashes(lanes, &records, assets)?;
-    let depth = grid.slice.depth + level;
+    let depth = grid.cell_depth();
     let end = walk_among(lanes, (&paths, &value_hashes), path, depth, &mut siblings)
         .map(|at| (Leaf { path: paths[at], value_hash: value_hashes[at] }, records[at]));
     Ok(Walk { siblings, end, is_final: paths.len() > 1 })
@@ -103,14 +109,14 @@ fn is_read_whole<R: Hashable>(view: &View<R>, level: u32, node: u32) -> bool {
             && view.overflow.under(view.grid.prefix(level, node)).is_none()
 }
 
-/// Works out a node from its records, a few thousand at a time.
+/// Works out a node, a few thousand records at a time. Only whether its count is 0, 1 or more is right.
 fn subtree<R: Hashable>(
     view: &View<R>,
     level: u32,
     node: u32,
     assets: &AssetList,
 ) -> Result<Subtree, Error> {
-    let (prefix, lanes) = (view.grid.prefix(level, node), view.lanes);
+    let prefix = view.grid.prefix(level, node);
     if !is_read_whole(view, level, node) {
         let left = subtree(view, level + 1, 2 * node, assets)?;
         return Ok(Subtree::join(left, subtree(view, level + 1, 2 * node + 1, assets)?));
@@ -118,7 +124,49 @@ fn subtree<R: Hashable>(
     if let Some(subtrie) = view.overflow.under(prefix) {
         return Ok(subtrie.subtree(prefix.depth));
     }
-    let Entries { paths, records } = view.entries(view.grid.cells(level, node))?;
-    let leaves = lanes.leaves(&paths, &R::value_hashes(lanes, &records, assets)?);
-    Ok(hash_all(lanes, &paths, &leaves, prefix.depth))
+    Ok(rows_under(view, level, node, assets)?.pop().expect("there is a row of cells")[0])
+}
+
+/// The nodes of each level under one that [is read whole](is_read_whole), from the cells up to itself.
+/// Most cells have not changed since even the oldest version, and only the others are hashed again.
+fn rows_under<R: Hashable>(
+    view: &View<R>,
+    level: u32,
+    node: u32,
+    assets: &AssetList,
+) -> Result<Vec<Vec<Subtree>>, Error> {
+    let (lanes, cells) = (view.lanes, view.grid.cells(level, node));
+    let (mut row, mut changed, mut heads) =
+        (Vec::with_capacity(cells.len()), Vec::new(), Vec::new());
+    for (cell, (head, hash)) in cells.clone().zip(view.unchanged(cells.clone())?) {
+        if hash.is_none() {
+            changed.push(cell);
+            heads.push(head);
+        }
+        let hash = hash.map_or(Hash::EMPTY, Hash);
+        let count = if hash == Hash::EMPTY { 0 } else { 2 - u64::from(head.is_lone()) };
+        row.push(Subtree { hash, count });
+    }
+    let Fetched { buckets, entries } = view.fetch_scattered(&changed, &heads)?;
+    let leaves = lanes.leaves(&entries.paths, &R::value_hashes(lanes, &entries.records, assets)?);
+    let parts = buckets.iter().map(|bucket| (bucket.entries.clone(), view.grid.cell_depth()));
+    let hashes = hash_ranges(lanes, &entries.paths, &leaves, parts);
+    for ((cell, bucket), hash) in changed.iter().zip(&buckets).zip(hashes) {
+        let count = bucket.entries.len() as u64;
+        row[(cell - cells.start) as usize] = Subtree { hash: Hash(hash), count };
+    }
+
+    let mut rows = vec![row];
+    while let Some(row) = rows.last().filter(|row| row.len() > 1) {
+        let pairs = row.as_chunks::<2>().0;
+        let children = Vec::from_iter(pairs.iter().map(|pair| pair.map(|child| child.hash.0)));
+        let mut hashes = vec![Hash::EMPTY.0; pairs.len()];
+        lanes.inner_nodes(&children, &mut hashes);
+        let join = |(&[left, right], hash): (&[Subtree; 2], _)| match left.count + right.count {
+            0 | 1 => Subtree::join(left, right),
+            count => Subtree { hash: Hash(hash), count },
+        };
+        rows.push(pairs.iter().zip(hashes).map(join).collect());
+    }
+    Ok(rows)
 }

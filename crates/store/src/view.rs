@@ -182,6 +182,37 @@ impl<R: Hashable> View<'_, R> {
         Ok(fetch(self.lanes, &state, (self.changes, self.overflow), &cells, heads)?)
     }
 
+    /// For each of `cells`: its head in this version or a later one, and its hash if no step since has
+    /// changed it.
+    pub fn unchanged(&self, cells: Range<u32>) -> Result<Vec<(Head, Option<Digest>)>, Error> {
+        let (tree, bottom) = (&self.start.tree, self.grid.levels);
+        let hashes = Vec::from_iter(cells.clone().map(|cell| tree.hash(bottom, cell)));
+        // A step that overwrote one of those is staged in this state, or its head shows from here on.
+        let (state, _) = self.now()?;
+        // A cold file gives all the cells in one read, and scattered ones in many.
+        let is_warm = state.segment.is_in_memory();
+        let keep = |(head, hash): (Head, Digest)| {
+            (head, Some(hash).filter(|_| is_warm && head.newest_change() <= self.changes))
+        };
+        let mut found = Vec::from_iter(self.heads(cells.clone()).into_iter().zip(hashes).map(keep));
+        for staged in state.staged.iter_from(0).map(|undo| undo.nodes()) {
+            let later = &staged[staged.partition_point(|&cell| cell < cells.start)..];
+            for cell in later.iter().take_while(|&&cell| cell < cells.end) {
+                found[(cell - cells.start) as usize].1 = None;
+            }
+        }
+        Ok(found)
+    }
+
+    /// [`Self::fetch`], for rising cells that do not lie together.
+    pub fn fetch_scattered(&self, cells: &[u32], heads: &[Head]) -> Result<Fetched<R>, Error> {
+        let (state, _) = self.now()?;
+        let mut ahead = Prefetcher::default();
+        state.prefetch_buckets(cells, &mut ahead);
+        ahead.flush();
+        Ok(fetch(self.lanes, &state, (self.changes, self.overflow), cells, heads)?)
+    }
+
     /// All the entries of `cells`, overflowed or not.
     pub fn entries(&self, cells: Range<u32>) -> Result<Entries<R>, Error> {
         self.entries_from(cells.clone(), &self.heads(cells))

@@ -111,11 +111,23 @@ fn stacked_batches_have_the_roots_of_batches_published_one_at_a_time() {
 /// undoes and resizes the tree that they are reading.
 #[test]
 fn readers_and_a_folder_on_other_threads_see_each_batch_and_change_none() {
+    read_on_other_threads(true);
+}
+
+/// They then take from the tree the cells that have not changed.
+#[test]
+fn the_same_holds_for_readers_with_no_old_hashes() {
+    read_on_other_threads(false);
+}
+
+fn read_on_other_threads(serves_proofs: bool) {
+    let mut setup = Setup::new(0, 4, 3);
+    setup.settings.serves_proofs = serves_proofs;
     let rng = &mut rng(7);
     let (drained, others) = ([0x77; 32], keys(rng, 400));
     let expected =
         |batch: BatchNumber| Some(BlindRecord::new(drained, batch.0)).filter(|_| batch % 2 == 1);
-    let mut rig = Rig::<BlindRecord>::new(&Setup::new(0, 4, 3), []);
+    let mut rig = Rig::<BlindRecord>::new(&setup, []);
     let (readers, is_done, proofs) = (rig.readers(), AtomicBool::new(false), AtomicU64::new(0));
     std::thread::scope(|scope| {
         let read = |is_oldest: bool| {
