@@ -133,15 +133,24 @@ impl Budget {
         // a time.
         let slack = if is_large { least_bytes } else { 0 };
         let stays_warm = |levels| total(levels).saturating_add(segment_bytes + slack) <= with_cache;
+        // In a flood the cores give way first, and most of their work is hashing buckets. So the tree
+        // then comes before all old hashes but those without which proofs are slow. The cycle takes up
+        // whatever that leaves short.
+        let suits_floods = |levels| {
+            let least = fixed(levels).saturating_add(least_bytes) + least_undo_bytes;
+            load.largest_batch > 2 * load.usual_batch
+                && is_large
+                && is_small(&levels)
+                && least.saturating_add(segment_bytes) <= memory / 32 * 29
+        };
         // Once the disk sets the pace, a finer tree only takes page cache, and so costs reads.
-        let levels = ((coarse..=finest).rfind(|levels| fits(levels) && stays_warm(*levels)))
-            .or_else(|| {
-                (coarse..=finest).rfind(|&it| !is_large && load.tree_bytes(it) <= memory / 16)
-            })
-            .or_else(|| (coarsest..=coarse).rfind(is_small))
-            .unwrap_or(coarsest);
+        let levels = ((coarse..=finest)
+            .rfind(|&it| fits(&it) && stays_warm(it) || suits_floods(it)))
+        .or_else(|| (coarse..=finest).rfind(|&it| !is_large && load.tree_bytes(it) <= memory / 16))
+        .or_else(|| (coarsest..=coarse).rfind(is_small))
+        .unwrap_or(coarsest);
 
-        let is_cold = !is_warm(levels);
+        let is_cold = !is_warm(levels) && !suits_floods(levels);
         let room = if is_cold { heap } else { heap.min(with_cache - segment_bytes) };
         // What is left spares large batches first a hurried compaction, and then slow proofs.
         let left = room.saturating_sub(fixed(levels));
@@ -150,6 +159,7 @@ impl Budget {
             (2 * undos).saturating_mul(load.undo_bytes(load.largest_batch, levels));
         let undo_bytes = (left.saturating_sub(most_bytes.min(memory / 8)))
             .max(quick_undo_bytes.max(least_undo_bytes).min(left.saturating_sub(least_bytes)))
+            .max(if suits_floods(levels) { least_undo_bytes } else { 0 })
             .max(memory / 32)
             .min(if is_cold && is_large { least_undo_bytes } else { all_undo_bytes });
         let affordable = left.saturating_sub(undo_bytes).max(least_bytes) / bytes_a_change;
@@ -251,6 +261,17 @@ mod tests {
         assert!(large.levels >= 19 && large.changes_in_a_cycle >= 600 * 100_000, "{large:?}");
         assert!(64 * usual.undo_bytes >= OPEN.undo_bytes(100_000, 20), "{usual:?}");
         assert_eq!(budget(128 << 10, 100, Load { largest_batch: 500_000, ..OPEN }).levels, 22);
+    }
+
+    /// With buckets of 9, a proof server of eight cores fell behind a million changes a second.
+    #[test]
+    fn a_proof_server_that_may_see_floods_has_as_fine_a_tree_as_a_ledger_node() {
+        let load = Load { largest_batch: 500_000, ..OPEN };
+        for memory_mib in [31_400, MIB_OF_32_GIB] {
+            let budget = budget(memory_mib, 116, load);
+            assert_eq!((budget.levels, budget.is_cold, budget.needed_mib), (20, false, None));
+            assert!(64 * budget.undo_bytes >= load.undo_bytes(500_000, 12), "{budget:?}");
+        }
     }
 
     /// The cycle once had a fixed limit, and a change then wrote 1,300 bytes at this size.
