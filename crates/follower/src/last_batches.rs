@@ -229,6 +229,8 @@ impl Writer {
         if bytes <= room {
             folder.replace(&batch.to_string(), file)?;
             sizes.insert(batch, file.len() as u64);
+            // Or they would take every free page, and leave the heap and new segments no huge ones.
+            folder.open(&batch.to_string())?.leave_cache();
         }
         self.sizes = Some(sizes);
         Ok(kept)

@@ -19,7 +19,8 @@ const PARTS: u64 = 29;
 const PARTS_WITH_NONE_MAPPED: u64 = 27;
 /// Leaves need no page cache but for their merges.
 const PARTS_WITH_LEAVES: u64 = 30;
-/// The pages that are given back must be mapped and zeroed again, which batches wait for.
+/// Giving pages back splits huge ones, and beside a full page cache those are not to be had again. So it
+/// is done only past the ceiling.
 const GIVING_PAUSE: Duration = Duration::from_secs(2);
 /// After a burst, its room goes back to the changes at this part of the share for each look. Packing comes
 /// in bursts half a minute apart, and a cycle that grew in between would have to catch up each time.
@@ -27,7 +28,7 @@ const PARTS_TO_REGAIN: u64 = 1024;
 
 #[derive(Default)]
 pub struct MemoryWatch {
-    /// For the changes that are ready to be compacted. `None` while the heap is far from its ceiling.
+    /// For the changes that are ready to be compacted. `None` until the heap has passed its ceiling.
     room_bytes: Option<u64>,
     looked_at: Option<Instant>,
 }
@@ -70,21 +71,23 @@ impl MemoryWatch {
         let parts = if mapped_bytes == 0 { PARTS_WITH_NONE_MAPPED } else { PARTS };
         let ceiling_bytes = (share / 32 * parts).saturating_sub(mapped_bytes);
         let mut held = process.held_bytes()?;
-        let is_near = held > ceiling_bytes / 8 * 7;
+        let is_over_ceiling = held > ceiling_bytes;
         let is_due = self.looked_at.is_none_or(|then| now >= then + GIVING_PAUSE);
         if is_due {
             self.looked_at = Some(now);
-            if is_near {
+            let mut in_reserve = 0;
+            if is_over_ceiling {
                 // Or what compaction has just freed would count as somebody else's.
                 process.give_back();
-                held = process.held_bytes()?;
+                let before = std::mem::replace(&mut held, process.held_bytes()?);
+                // Some of it will be taken again, which must not bring the next giving back.
+                in_reserve = before.saturating_sub(held).min(share / 32);
             }
-            let room = ceiling_bytes.saturating_sub(held.saturating_sub(ready_bytes));
+            let room = ceiling_bytes.saturating_sub(held.saturating_sub(ready_bytes) + in_reserve);
             self.room_bytes = match self.room_bytes {
-                Some(before) if is_near || before < room => {
-                    Some(room.min(before + share / PARTS_TO_REGAIN))
-                }
-                _ => is_near.then_some(room),
+                Some(before) if is_over_ceiling => Some(room.min(before + share / PARTS_TO_REGAIN)),
+                Some(before) => Some(room.clamp(before, before + share / PARTS_TO_REGAIN)),
+                None => is_over_ceiling.then_some(room),
             };
         }
         let is_overfull = held > ceiling_bytes + share / 32;
@@ -137,13 +140,13 @@ mod tests {
     }
 
     #[test]
-    fn far_from_the_ceiling_the_plan_holds_and_freed_memory_is_kept() {
-        assert_eq!(rooms_mib(&[[2000, 8000, 1000]]), [(None, 1000)]);
+    fn under_the_ceiling_the_plan_holds_and_freed_memory_is_kept() {
+        assert_eq!(rooms_mib(&[[3000, 11_000, 1000]]), [(None, 1000)]);
     }
 
     #[test]
-    fn changes_get_what_the_rest_leaves_and_freed_memory_is_not_held_against_them() {
-        assert_eq!(rooms_mib(&[[3000, 10_000, 2500]]), [(Some(5000), 0)]);
+    fn changes_get_what_the_rest_leaves_with_only_some_room_for_freed_memory() {
+        assert_eq!(rooms_mib(&[[3000, 10_000, 2500]]), [(Some(4000), 0)]);
     }
 
     #[test]
@@ -161,9 +164,9 @@ mod tests {
 
     #[test]
     fn a_burst_takes_its_room_at_once_and_gives_it_back_slowly() {
-        let rooms = rooms_mib(&[[3000, 11_000, 0], [3000, 13_000, 0], [2000, 9000, 0]]);
-        assert_eq!(rooms, [(Some(4000), 0), (Some(2000), 0), (Some(2031), 0)]);
+        let rooms = rooms_mib(&[[3000, 11_000, 1001], [3000, 13_000, 0], [2000, 9000, 0]]);
+        assert_eq!(rooms, [(Some(3000), 0), (Some(2000), 0), (Some(2031), 0)]);
         let calm = [vec![[3000, 13_000, 0]], vec![[2000, 9000, 0]; 130]].concat();
-        assert!(rooms_mib(&calm).contains(&(None, 0)));
+        assert_eq!(rooms_mib(&calm).last(), Some(&(Some(6000), 0)));
     }
 }
