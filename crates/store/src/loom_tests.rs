@@ -27,7 +27,12 @@ fn genesis(serves_proofs: bool) -> Slice<BlindRecord> {
     );
     let mut loader = store.load(0, BatchNumber(0)).unwrap();
     loader.push(&[0x00, 0x40, 0x80, 0xc0].map(|path| record(path, 1))).unwrap();
-    let slice = loader.finish(&assets).unwrap().keep().unwrap();
+    let mut slice = loader.finish(&assets).unwrap().keep().unwrap();
+    if !serves_proofs {
+        // Before the threads start, since loom orders none of this cell's words.
+        slice.apply_records(BatchNumber(1), &assets, &[record(0xc0, 2)]).unwrap();
+        slice.publish(BatchNumber(1)).unwrap();
+    }
     let tree = slice.shared.state().tree.clone();
     assert_eq!(tree.grid.levels, 2);
     let words = tree
@@ -96,20 +101,14 @@ fn an_old_proof_is_right_while_batches_are_published_and_undone() {
     assert!(always_holds(None, undo_and_stage));
 }
 
-/// The first batch changes another cell, so the proof takes the sibling from the tree if it can.
+/// The proof then takes the sibling from the tree, if no step has changed it.
 #[test]
 fn it_is_right_without_old_hashes_too() {
-    fn publish_another(slice: &mut Slice<BlindRecord>) {
-        slice.apply_records(BatchNumber(1), &AssetList::default(), &[record(0xc0, 2)]).unwrap();
-        slice.publish(BatchNumber(1)).unwrap();
-    }
     assert!(holds_with(false, None, |slice| {
-        publish_another(slice);
         change(slice, 2);
         slice.publish(BatchNumber(2)).unwrap();
     }));
     assert!(holds_with(false, None, |slice| {
-        publish_another(slice);
         change(slice, 2);
         slice.discard_after(BatchNumber(1));
     }));
