@@ -55,6 +55,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Auditors in a flood](flooded-auditors.md)
 - [A ledger with many assets](many-assets.md)
 - [What a change costs a ledger node and a proof server](written-bytes.md)
+- [Holding a flood to the memory that a node really has](real-memory.md)
 - [Hashing at the processor's limit](hashing.md)
 - [Rehashing](rehashing.md)
 - [Restarting from a cache](restart-cache.md)

@@ -85,16 +85,15 @@ At full size on 8 cores that close takes 2.1 ms, against a floor of about 0.6. I
 
 - **Having the restart cache share its records with the feed's.** That saves 54 bytes of 444, and has a start read every delta since the oldest segment.
 - **Merging a draft where it lies,** in place of copying it. By the samples it would spare about 1 ms of the 13.5, and leave spare room in every delta that the feed holds. It was later timed, and [gained nothing](a-whole-batch.md#tried-and-left-out).
-- **Larger steps early in a batch.** They fill the lanes, but a close that comes sooner than the last one did would find thousands of rows waiting. It was not built.
+- **Larger steps early in a batch.** They fill the lanes, but a close that comes sooner than the last one did would find thousands of rows waiting. They are now taken [only after a large batch](real-memory.md).
 
 ## Next, in order
 
 1. Make a start without caches quicker, since floods now have one. It hashes each segment, and then hashes most buckets again for the changes. `Stored::read` would do both in one pass.
-   A proof server also fetches a cycle of deltas again, which has not been timed in a flood.
+   A proof server now [has the deltas on its own disk](real-memory.md#restarts).
 2. Take the rows' digest off the close. It is 30% of the digests and of the drafts, about 2.3 ms of the 13.5. Only the ledger reads it, so a sum of keyed hashes could be kept up as rows come.
    But headers hold it, so all nodes must change at one batch, and a retry of an older batch needs the old one.
 3. Step several slices together. A streamed change takes 5.6 µs where a whole batch's takes about 3.9, since steps of 16 rows leave lanes empty and rehash the top of the tree each time.
 4. Outside a flood, a proof server still writes each record twice, in its cache and in `last-batches`. Neither can stand in for the other as it is. A cache has no signed table, is absent from small slices, and ends at a compaction
    whatever the store has. `last-batches` may skip a batch rather than hold up replay, and is shorter than a cycle.
-5. With batches of 500,000 allowed, a proof server in 32 GiB takes buckets of 9 to keep its old hashes. By arithmetic that costs it 1 µs a change.
-6. Not done: a tree of four times the memory, where a step asks for all its buckets at once, and a run against the newest QMDB.
+5. Not done: a tree of four times the memory, where a step asks for all its buckets at once, and a run against the newest QMDB.
