@@ -230,7 +230,7 @@ impl Writer {
             folder.replace(&batch.to_string(), file)?;
             sizes.insert(batch, file.len() as u64);
             // Or they would take every free page, and leave the heap and new segments no huge ones.
-            folder.open(&batch.to_string())?.leave_cache();
+            folder.open(&batch.to_string())?.stop_caching(0, file.len() as u64);
         }
         self.sizes = Some(sizes);
         Ok(kept)

@@ -139,7 +139,4 @@ pub trait File: Send + Sync {
     /// Starts writing a range out without waiting, so that a later sync has little left to do and
     /// does not hold up the log's.
     fn start_writeback(&self, _offset: u64, _length: u64) {}
-
-    /// Lets the page cache drop what has been synced, which nobody will read soon.
-    fn leave_cache(&self) {}
 }

@@ -290,12 +290,6 @@ impl File for OsFile {
         Ok(Bytes::from_owner(Mapping::new(&self.0.handle)?))
     }
 
-    #[cfg(target_os = "linux")]
-    fn leave_cache(&self) {
-        let _best_effort =
-            rustix::fs::fadvise(&self.0.handle, 0, None, rustix::fs::Advice::DontNeed);
-    }
-
     fn start_writeback(&self, offset: u64, length: u64) {
         linux::start_writeback(&self.0.handle, offset, length);
     }
