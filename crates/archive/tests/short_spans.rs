@@ -243,6 +243,25 @@ async fn a_share_that_makes_no_sense_is_refused() {
     }
 }
 
+/// Two keeper nodes fell minutes behind, though their store was idle.
+#[tokio::test(start_paused = true)]
+async fn a_keeper_node_away_from_the_anchor_packs_sooner_in_an_uneven_store() {
+    let mut times = Vec::new();
+    for is_away in [false, true] {
+        let (memory, mut owner) = filled(&[Manner::Sound]).await;
+        let uneven = memory.handle();
+        let ms = Duration::from_millis;
+        uneven.set_faults(Faults { delay: ms(1), jitter: ms(300), ..Faults::default() });
+        let history = History::new(uneven.objects(), LEDGER);
+        let helper = Helper::new(&Host::inline(NoDisk), history, NO_SCRUB, 1 << 30);
+        owner.nodes[0].helper = if is_away { helper.away_from_the_anchor() } else { helper };
+        let began = Instant::now();
+        catch_up(&Host::inline(NoDisk), &Arc::new(owner)).await;
+        times.push(began.elapsed());
+    }
+    assert!(4 * times[1] < 3 * times[0], "{times:?}");
+}
+
 /// Notes each job's lane, and the most memory that the keeper has had set aside.
 struct Watching {
     metrics: Metrics,

@@ -264,7 +264,18 @@ impl Prepared {
             Self::Keeper(section, settings) => {
                 let objects = UntilLeft::new(to_fill(&section)?, section.anchor_id().generation);
                 let history = History::new(Arc::new(objects), ledger);
-                rootbook_ledger::run_keeper(host, transport, history, settings, shutdown).await?
+                // Another bucket or folder may be on the store's servers.
+                let may_slow_roots =
+                    !matches!(section.places().anchor, Some(rootbook_objects::Location::Etcd(_)));
+                rootbook_ledger::run_keeper(
+                    host,
+                    transport,
+                    history,
+                    may_slow_roots,
+                    settings,
+                    shutdown,
+                )
+                .await?
             }
             Self::Prover(exposure, section, settings) => {
                 let history = history(&section)?;

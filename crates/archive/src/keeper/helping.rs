@@ -27,6 +27,7 @@ pub struct Helper {
     history: History,
     scrubbed: Arc<dyn Objects>,
     scrubs: bool,
+    pace: Pace,
     memory_bytes: u64,
     /// Each takes one share at a time, so no long one holds up a small block.
     queues: [Semaphore; QUEUES],
@@ -61,12 +62,19 @@ impl Helper {
             host: host.clone(),
             scrubbed: at_scrubs_pace(&history, settings.scrub_bytes_per_s, || 0),
             scrubs: settings.scrub_bytes_per_s > 0,
+            pace: Pace::Gentle,
             history,
             memory_bytes,
             queues: [(); QUEUES].map(|()| Semaphore::new(1)),
             held_bytes: held_bytes(&host.metrics),
             shares: host.metrics.counters("keeper_shares", shares, ["chore"]),
         }
+    }
+
+    /// For a store that no root waits for. A gentle pace keeps to two reads at once where most take over
+    /// 60 ms and a few take very little, as large and small ones do.
+    pub fn away_from_the_anchor(self) -> Self {
+        Self { pace: Pace::Brisk, ..self }
     }
 
     pub async fn work_on(&self, share: &Share) -> Result<Made, HistoryError> {
@@ -92,9 +100,7 @@ impl Helper {
     fn store_for(&self, kept: &Kept, haste: Haste) -> HistoryStore {
         let (objects, pace) = match haste {
             Haste::Scrubbing => (self.scrubbed.clone(), Pace::Brisk),
-            Haste::InTime | Haste::Behind => {
-                (self.history.patient().objects().clone(), Pace::Gentle)
-            }
+            Haste::InTime | Haste::Behind => (self.history.patient().objects().clone(), self.pace),
         };
         let mut store = HistoryStore::at_pace(objects, kept.store.ledger, kept.store.slicing, pace);
         store.crew = Some(Crew {

@@ -50,17 +50,19 @@ struct KeeperNode {
     shutdown: CancellationToken,
 }
 
-/// Runs until `shutdown`.
+/// Runs until `shutdown`. It is gentle with a store that `may_slow_roots`.
 pub async fn run_keeper(
     host: Host,
     transport: Transport,
     history: History,
+    may_slow_roots: bool,
     settings: KeeperNodeSettings,
     shutdown: CancellationToken,
 ) -> io::Result<()> {
+    let helper = Helper::new(&host, history.clone(), settings.keeper, settings.memory_mib << 20);
     let node = Arc::new(KeeperNode {
         name: transport.name().into(),
-        helper: Helper::new(&host, history.clone(), settings.keeper, settings.memory_mib << 20),
+        helper: if may_slow_roots { helper } else { helper.away_from_the_anchor() },
         state: Mutex::new((State::Joining, Some("asking the store".into()))),
         shutdown: shutdown.clone(),
     });
