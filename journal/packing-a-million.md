@@ -72,11 +72,16 @@ It deals the heavy part out in *shares*, each some whole slices and parts, to be
 The first ledger node's scrub is dealt out too, and each keeper node scrubs at its own rate. The other ledger nodes go on scrubbing slowly by themselves, which checks on the keeper nodes.
 A keeper node's word that it has read a share back is believed, as a ledger node's is. It could as well delete the store. Of the members' routes it may call only those for status and the control record.
 
+**At 600,000 changes a second, two keeper nodes ended 407 s behind** after ten minutes. Each used under half a core and read 45 to 50 MB/s from an idle MinIO, which is about what two connections carry.
+Their links carried 150 in bursts, and they were never idle. So I take the [gentle](pacing.md) window for the cause, though its size was not recorded: it shrinks to two where most reads take over 60 ms and a few take very little.
+It is there for the anchor's sake, so with the anchor in etcd a keeper node now reads briskly, which allows about twice that. On a simulated store with answers of 1 to 301 ms, tiny layers took 116 s for 167, and with 5 to 105 ms, 43 for 48.
+**That has not been run on a real store, and may not be enough.** The window should perhaps hold a large read against other large ones, as it does writes.
+
 ## Shorter spans
 
 `ROOTBOOK_SPANS` gives a whole process other spans. A store that was made so says it in each edition, under a version that earlier releases refuse, and a process with other spans refuses it too. A usual store's bytes are as they were.
 The simulator's `--spans` has spans of 8, 16, 32 and 64 batches, and parts of 16 versions. Twelve seeds ran, with keeper nodes. Three passed, and nine failed only two checks that do not allow for these runs:
-that a keeper node is at the newest batch, and that a harmed small block is mended, which by reading had been merged and swept. A keeper node must now name no batch, and such a block must be wholly gone.
+that a keeper node is at the newest batch, and that a harmed small block is mended, which by reading had been merged and swept. A keeper node must now name no batch, and such a block must be wholly gone. With those checks, ten seeds of ten passed.
 
 ## How far behind
 
@@ -107,6 +112,6 @@ A batch of 25 MB took 0.7 to 2.2 s to upload, and `stored` trailed by up to 10 s
 ## Next steps
 
 1. Run a cluster at a million changes a second for 40 minutes with keeper nodes. [Without them](where-the-time-goes-57a9a0c1.md#c-a-million-changes-a-second) packing ran 100 s behind. Large blocks and snapshots were not timed.
-2. Run `pack_rate` on the slow stores again. The figures above had memory for two parts and no window for large writes, and are under a million a second.
+2. With the anchor in the store's bucket, packing stays gentle, and so may fall behind in a flood. Run `pack_rate` on the slow stores again. The figures above had memory for two parts and no window for large writes, and are under a million a second.
 3. Count a snapshot's reads under way, which can add 256 MiB to a job's memory.
 4. Have the simulator add and remove keeper nodes.

@@ -77,7 +77,7 @@ Only relays of one level are compared, or the first level would draw every audit
 | Each auditor's own three relays | No relay would hear enough to say when a batch is cosigned, which `trace` and the monitor need |
 | Relays copy from each other | As many checks of signatures as before |
 
-A later relay that is asked for a batch's cosignatures asks the first two, so its answer is as before. Reports still go to every relay, since the rollback check reads them. So do the cosignatures of older auditors, and of the Python and TypeScript ones.
+A later relay that is asked for a batch's cosignatures asks the first two, so its answer is as before. A proof server that has lost three relays [has the rest ask for all](bugs/proof-server-cut-from-three-relays-gives-no-receipt.md). Reports still go to every relay, since the rollback check reads them. So do the cosignatures of older auditors, and of the Python and TypeScript ones.
 
 **The lead** already left a node with twice the work, but only if that cost 5 ms, for 10 s on end, by a median of 16 batches. In the rig it stayed for all 21 s. Now it is 2 ms, for 2 s, of 8 batches, and the move waits for a root.
 **That was taken out again, but for the wait for a root,** and is `experiments/leaving-slow-cores-sooner.patch`. With it, the OpenAPI suite's leader changed in mid-test in two runs of two on a saturated machine, a few seconds after its eighth command.
@@ -87,25 +87,52 @@ It does not flap, because a node goes on reporting for ten minutes what it cost 
 The five hand-overs on [a MinIO of four](runs/minio-of-four-on-machines.md) probably came from `advance` in the anchor's keeper. It offers the lead after one write that outlasts 500 ms, even if the store was slow for all.
 That run had such roots, and refused writes beside them. This is from reading the code, and was not reproduced.
 
+**A second rule failed in the same way,** and is `experiments/leaving-slow-cores-by-their-best.patch`. A busy host spares some batches and a slow machine none, so it held the leader's best of eight against a follower's median, and ignored work under 2 ms.
+It passed simulated noise, but the OpenAPI suite's leader again changed in mid-test on a saturated machine. No log of that move was kept. A process that shares its cores can be twice as slow as its neighbour for eight batches on end, so only a long wait seems to tell the two apart.
+
+**The lead also moved between neighbours in a flood,** four times in a minute, for gains of 7 to 13 ms. A leader's links are the busiest, and a round trip was the least of only four pings. Two nodes' distance is now the least of 4,096, and must be 3 ms. That has not been run on separate machines.
+
+## The tail of a cosigned proof
+
+[At `57a9a0c1`](where-the-time-goes-57a9a0c1.md) an auditor waited 1.1 s for its relay to begin, in eight batches. The run's traces were not kept, so these causes come from reading the code. **Their gains have not been measured on sockets.**
+
+| Suspect | Found |
+|---|---|
+| Pacing, and sending to the quickest first | They hold no header back, and a batch for 94 ms at most. They may still overfill a narrow link. |
+| **The hedge** | It waits twice what is usual, and one late batch became usual at once. After a stall of 500 ms the next was hedged only after 1 s, and a round trip makes that 1.1. Usual is now the median of five. |
+| **A batch's last packet is lost** | Nothing followed it for 150 ms, so TCP could not notice. One relay took 148 ms over a delta within its site. A heartbeat now follows after 10 ms. |
+| Going home | The old stream was closed once the new had one batch, though it might be two behind. It now stays until the new is level. |
+
+Over three sites, with one cut off, a cosigned proof took a steady 3.6 s. That was the load generator, which asked the silent proof server for every other batch and waited out its 3.5 s.
+
+A server hangs up on a stream that is unread for 30 s, as a restoring proof server's can be, and the follower then shunned it. It now dials the same one again. I take that for the connections that were lost in the flood.
+
 ## A million changes a second
 
-**Distant auditors are not fed at that rate with Linux's usual buffers.** A connection carries 4 MB a round trip, so at full size they fell 10 s behind at 700,000 changes a second. With `tcp_wmem` at 32 MB on the relays, four of six stayed level at a million.
-An auditor splits its stream only when it is 16 batches behind, and joins it again once level. Its streams also stop reading while they wait for the earlier ones.
-
-`experiments/streams-for-large-batches.patch` mends both. In simulated time, batches that take one stream 700 ms then arrive within 150. It passes the tests of the feed, the replica and the auditor, the simulator's scenarios, and 190 seeds, of which few split a stream.
-**It has not been timed on real sockets,** and while an auditor's stream is split it has no hedge and finds no relay tardy. With the patch's rig, this shows the fault at a sixteenth of the scale. Without the fix a test build gave a median of 7.9 s, on a busy machine:
+A connection carries 4 MB a round trip with Linux's usual buffers, so at full size distant auditors got 340,000 to 530,000 changes a second. An auditor split its stream only when 16 batches behind, and each part stopped reading while it waited for the earlier ones.
+Now it reads eight streams from the second batch of over 4 MiB, until 64 in a row are small. It holds at most 48 MiB ahead of its replay, and 6 MiB for each stream. The package also raises TCP's buffers, for auditors that read one stream.
 
 ```sh
-PART=16 RELAYS=1 AUDITORS=2 ENTRIES=200000 LINK_MBIT_S=10000 CHANGES=500000 TRAFFIC=uniform \
+PART=16 RELAYS=2 AUDITORS=2 ENTRIES=200000 LINK_MBIT_S=10000 CHANGES=500000 TRAFFIC=uniform \
     REST_SECONDS=20 bench/cluster/slow_machines.sh target/release/rootbook calm
 ```
 
-Time the patch that way and land it. Then raise `tcp_wmem` in the package, for auditors that read one stream.
+That took a cosigned proof from 7,631 ms at the median and 9,880 at worst, to 444 and 1,662. It is one run of each, side by side on a busy machine, where roots took up to 980.
+
+**I had wrongly assumed links with room.** At full size three relays could send about 370 MB/s, since two had half of their cores stolen, and their followers needed 400. Auditors then received up to twice what they replayed.
+
+| Cause, from the logs and the code | Now |
+|---|---|
+| All eight streams were late together, and all were hedged, which made them later | Only one that has all but stopped is hedged, for one batch at a time |
+| One stream's shun changed the home of all, and each move reads two streams for a while | One of several goes home only after 10 s of being level |
+| One stream trickled for 15 s, and could move only between batches | It may give up under half of its share, once for a batch |
+| A relay that goes home reads a large batch twice | Only auditors overlap their streams for those |
 
 ## What stands in the way, in order
 
-1. **Nothing here has been timed at full size,** nor over 1,000 batches. The rig has not run a slow proof server or auditor, a slow disk under any node but the leader, or 100 auditors, whose figures above are arithmetic.
-2. **A lost packet.** At full size single far links stalled for 400 to 670 ms, under BBR and CUBIC alike, in seconds with resent segments. If it is a batch's last packet, a few heartbeats 10 to 40 ms after the batch would show the loss a round trip later, without a time-out.
-3. **A batch that is larger than those before** takes a round trip more, since TCP's window has grown only to what was used.
-4. **More relays** are the plain way to fewer milliseconds: with four auditors each, the pace can rise by half.
-5. An auditor could remember the paths of recent batches. By arithmetic that saves a fifth of the bytes with skewed traffic, and none with uniform.
+1. **The test of slow machines has not been run whole.** The rig has not run a slow proof server or auditor, a slow disk under any node but the leader, or 100 auditors, whose figures above are arithmetic.
+2. **A leader on slow cores** keeps the lead unless that costs a root 5 ms for 10 s, so it raises the p99 of roots by far more than a quarter.
+3. **Relays' links.** At a million changes a second a blind auditor takes 64 MB/s and an open one 50, so a relay of 200 MB/s feeds three.
+4. **A lost packet** cuts TCP's window below a batch, which then takes a round trip more for seconds. So does a batch that is larger than those before. `LOSS_PERCENT` gives the rig such a link.
+5. Eight streams become one with no overlap, so the first batch after a flood is late.
+6. An auditor could remember the paths of recent batches. By arithmetic that saves a fifth of the bytes with skewed traffic, and none with uniform.

@@ -49,7 +49,7 @@ Those seeds stopped at their first failed check, so **they do not show that late
 | Racing sources | Heads only choose a source. What it sends is checked as before. |
 | Three relays | The ledger collects from every relay, and an auditor posts again every 10 s to those that stand in. I found no loss within the stated assumptions. |
 | The merge of blocks | A block is still read back against every signed digest before its sources may go. |
-| `excuse_cosignatures` | No wrong proof. **A lead:** its excuse lasts, so if a regained batch gets cosignatures and then loses them, a user may be told of too few and not get a 503. Not tried. |
+| `excuse_cosignatures` | No wrong proof. **A lead:** its excuse lasts, so if a regained batch gets cosignatures and then loses them, a user may be told of too few and not get a 503. Tried later: the new pack has a trace, so its loss gives a 503. Only the loss of both is missed, as for any late cosignature. |
 
 ## Runs
 
