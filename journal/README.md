@@ -53,6 +53,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The in-place engine](in-place-engine.md)
 - [Auditors keep leaves](leaves.md)
 - [Auditors in a flood](flooded-auditors.md)
+- [A tree of four times the memory](four-times-the-memory.md)
 - [A ledger with many assets](many-assets.md)
 - [What a change costs a ledger node and a proof server](written-bytes.md)
 - [Holding a flood to the memory that a node really has](real-memory.md)
