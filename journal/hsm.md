@@ -31,6 +31,18 @@ One thread makes every call, and callers give up after 2 s. A second thread woul
 
 Every signature is verified before it is used. An HSM that adds randomness to its signatures is refused, since two nodes would then store different bytes under one name.
 
+## A key that is lost before `use`
+
+`add` went on with the key that it had begun, and `use` rightly refused one that no node could sign with. So the key in force could never be changed again.
+
+| Option | Why not |
+|---|---|
+| Delete the lost key's files, and use its number again | A node or a copy of the folder that missed that would have another key under the same name. |
+| Replace a key whenever the HSM cannot sign with it | An HSM that is away looks the same, and a key that has leaked signs well. |
+| **`add --replace` makes the next number's key, and the lost one stays as a file** | Chosen. It was never in a header or a trust file. |
+
+It must not pass over a key that the ledger is about to hand over to, since `retire` would then leave that out of the trust file. So it first asks the leader to change to the key in force. That is refused once `use` has been logged, and otherwise does nothing. Like `use`, it needs every ledger node.
+
 ## Speed
 
 SoftHSM adds under a millisecond to a root. These are three runs of `SECONDS_EACH=8 bench/cluster/hsm.py`, in a release build on a quiet machine of 32 cores, each of 40 streamed batches of 50,000 changes.
@@ -46,6 +58,7 @@ The signature comes after the anchor's write and cannot overlap it, since nothin
 
 - **Only SoftHSM 2.6.1 has been run.** A real HSM must have Ed25519, as `CKM_EDDSA`, and adds its own round trip to every root.
 - The simulator has no HSM.
+- A key that every HSM loses after `use` ends the chain, even if no batch has handed over to it yet.
 - The vendor's library runs inside the node, so its crash is the node's. A call that never returns needs a restart.
 - An invitation of a ledger node, a change of key, `genesis` and a `restore` of lost batches need the HSM on the machine that runs them.
 - The keys of the authority, members and auditors are files.

@@ -47,8 +47,8 @@ impl KeyPlace {
         ensure!(
             self.is_hsm(Some(begun)) == begun.is_in_hsm()
                 && self.hsm_key.is_none_or(|key| key == begun.public()),
-            "a change to the key {}, which is {}, is under way. Finish it with no flag, and then \
-             make another",
+            "a change to the key {}, which is {}, is under way. Finish it with no flag, or give \
+             it up with `signing-key add --replace`",
             begun.public(),
             if begun.is_in_hsm() { "in an HSM" } else { "in a file" }
         );

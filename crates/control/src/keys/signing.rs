@@ -57,12 +57,25 @@ impl Control {
     /// Gives `offline/` and the ledger nodes the next key, unless there is one that the
     /// ledger has yet to hand over to.
     pub async fn add_signing_key(&self, place: KeyPlace) -> Result<NextKey> {
+        self.add_key(place, false).await
+    }
+
+    /// The same, but it gives up a key that `use` has not put in line, as one that an HSM has lost.
+    /// That keeps its number and its files, so no two folders can differ about a name.
+    pub async fn replace_next_signing_key(&self, place: KeyPlace) -> Result<NextKey> {
+        self.add_key(place, true).await
+    }
+
+    async fn add_key(&self, place: KeyPlace, replaces: bool) -> Result<NextKey> {
         let _alone = self.begin_change()?;
         let trust = self.trust()?;
         let (number, newest) = self.newest_signing_key()?;
         self.require_all_keys_known().await?;
         let is_listed = trust.ledger_keys.iter().any(|known| known.key == newest.public());
-        let (number, key) = if is_listed {
+        if replaces && !is_listed {
+            self.require_key_in_force_to_stay().await?;
+        }
+        let (number, key) = if is_listed || replaces {
             ensure!(
                 !place.is_hsm(Some(&newest)) || !self.exchange_signs()?,
                 "the signing key still certifies users' keys: run `rootbook split-keys` first"
@@ -91,7 +104,17 @@ impl Control {
             }
         }
         let lacking = self.deliver_signing_key().await?;
-        Ok(NextKey { key: key.public(), file, is_new: is_listed, lacking })
+        Ok(NextKey { key: key.public(), file, is_new: is_listed || replaces, lacking })
+    }
+
+    /// Only the leader knows whether a handover is due. It then refuses a change to the key in force,
+    /// which otherwise does nothing.
+    async fn require_key_in_force_to_stay(&self) -> Result<()> {
+        let in_force = self.endorsing_keys()?.pop().expect("there is at least one").public();
+        self.admin_submitter()?.change_signing_key(in_force).await.context(
+            "nothing is changed, since the ledger has not confirmed that the key in force stays. \
+             A change that is past `use` must be finished",
+        )
     }
 
     /// Sends the newest key to each ledger node, and gives those that have not taken it, with the cause.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use rootbook_control::{Handover, KeyPlace, NextKey, Retired};
+use rootbook_control::{Control, Handover, KeyPlace, NextKey, Retired};
 use rootbook_protocol::PublicKey;
 use serde_json::json;
 
@@ -54,6 +54,9 @@ pub struct Change {
 pub struct Add {
     #[command(flatten)]
     cluster: ClusterFlag,
+    /// Give up the key of an earlier `add`, as when an HSM has lost it. Refused after `use`
+    #[arg(long)]
+    replace: bool,
     #[command(flatten)]
     place: KeyPlace,
 }
@@ -77,14 +80,17 @@ impl SigningKey {
                 );
                 output.print(json!({ "key": key, "last_batch": last_batch }), text)
             }
-            Self::Add(Add { cluster, place }) => {
-                let NextKey { key, file, is_new, lacking } =
-                    cluster.admit(async |it| it.add_signing_key(place).await).await?;
+            Self::Add(Add { cluster, replace, place }) => {
+                let add = async |it: &Control| match replace {
+                    true => it.replace_next_signing_key(place).await,
+                    false => it.add_signing_key(place).await,
+                };
+                let NextKey { key, file, is_new, lacking } = cluster.admit(add).await?;
                 let age = match is_new {
                     true => "",
                     false => {
-                        " An earlier `add` made it: if it may have leaked, finish this change, \
-                              and then make another."
+                        " An earlier `add` made it: if it is lost or may have leaked, repeat this \
+                         with --replace."
                     }
                 };
                 if !lacking.is_empty() {

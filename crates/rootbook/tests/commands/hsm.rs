@@ -199,6 +199,32 @@ fn a_key_moves_into_the_hsms_only_once_all_have_it_and_leaves_only_when_told() {
     assert!(site.0.read("d/trust.json").contains(key));
 }
 
+/// The change could be neither finished nor given up, so no command replaced the key in force.
+#[test]
+fn a_key_that_is_lost_before_use_is_replaced_and_one_that_is_in_line_is_not() {
+    let mut site = Site::with_cluster(FOLLOWERS);
+    let _nodes = LEDGERS.map(|name| site.start(name));
+    let _followers = ["relay-1", "prover-1", "auditor-1"].map(|name| site.start(name));
+    site.pay(1);
+    site.0.run("signing-key add -c c --hsm").succeeds();
+    site.sh(&format!("rm hsm/{OPERATOR}/tokens/*/*-*.object"));
+    site.0.run("signing-key use -c c").fails_with("its HSM lacks it");
+    site.0.run("signing-key add -c c --no-hsm").fails_with("`signing-key add --replace`");
+
+    let replace = "signing-key add -c c --no-hsm --replace --json";
+    let added = site.0.run(replace).json(0);
+    assert_eq!(added["file"], "signing-key-3.pem");
+    assert_eq!(site.0.run("signing-key use -c c --json").json(0)["key"], added["key"]);
+    site.0.run(replace).fails_with("the next batch retires that key");
+    site.pay(2);
+    site.0.run(replace).fails_with("that key has been retired");
+    site.pay(3);
+    site.0.run("signing-key retire -c c").succeeds();
+    site.expect_receipt("3");
+    assert!(site.0.read("c/trust.json").contains(added["key"].as_str().unwrap()));
+    assert_eq!(site.0.run("signing-key add -c c --json").json(0)["file"], "signing-key-4.pem");
+}
+
 #[test]
 fn an_hsm_that_hangs_or_is_away_costs_its_node_the_lead_and_stops_no_root() {
     let mut site = Site::with_cluster(&format!("{NO_FOLLOWERS} --hsm"));
