@@ -42,3 +42,18 @@ and a connection that is made in the instant when the port closes is reset. (At 
 
 A client that needs more cosignatures keeps its proof and asks `/v1/roots/N`, or it would chase roots that are always newer than slow auditors.
 After a 410 there it knows that the servers are far apart, and asks for whole checks from then on.
+
+## How long `check(link)` takes
+
+These are three runs of `clients/typescript/bench/check.ts`, with Java's `rootbook.CheckTime` as its second program. The cluster is on loopback, with 500,000 entries and 30 auditors, in a release build without LTO. Each run makes 21 checks of each link, and all were verified.
+
+**The machine was busy:** its 32 cores had a load average of 95 to 109, from compilers and tests. So these are likely to be slower than a quiet machine's, and the two languages cannot be compared closely.
+
+| Client | Assets | First check, ms | Median, ms |
+|---|---|---|---|
+| TypeScript, Node 20 | 1 | 60, 58, 85 | 11, 14, 14 |
+| | 1,000 | 862, 894, 749 | 750, 838, 719 |
+| Java 17 | 1 | 1,198, 1,036, 1,121 | 88, 73, 81 |
+| | 1,000 | 1,926, 1,667, 1,782 | 163, 162, 149 |
+
+Each of Java's first checks is in a new JVM. Where the time goes was not profiled, and no browser was timed.
