@@ -14,6 +14,7 @@
 
 mod exchange;
 mod issuer;
+mod limits;
 mod open;
 mod rows;
 pub mod spool;
@@ -21,6 +22,7 @@ pub mod stream;
 
 pub use exchange::Exchange;
 pub use issuer::Issuer;
+pub use limits::KnownLimits;
 pub use open::OpenBatch;
 pub use rootbook_client::submit::api::{Bounds, Position};
 pub use rootbook_client::submit::{

@@ -11,7 +11,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, anyhow};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::submit::{Rows, RowsBuilder};
-use rootbook_exchange::{Exchange, Kind, LastNote, OpenBatch, Outcome, Position, Reason, Row};
+use rootbook_exchange::{
+    Exchange, Kind, KnownLimits, LastNote, OpenBatch, Outcome, Position, Reason, Row,
+};
 use rootbook_protocol::Root;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -107,8 +109,15 @@ impl Connector {
             let shared = shared.clone();
             async move { reader.feed(&shared).await }
         }));
-        let maker =
-            Maker { connector: self, exchange, shared: &shared, writer, position, told: None };
+        let maker = Maker {
+            connector: self,
+            exchange,
+            shared: &shared,
+            writer,
+            position,
+            known: KnownLimits::default(),
+            told: None,
+        };
         tokio::select! {
             ended = reading => ended.context("the topic's reader failed")?,
             ended = maker.run(tell) => ended,
@@ -150,6 +159,7 @@ struct Maker<'a> {
     writer: u32,
     /// As the ledger last told it.
     position: Position,
+    known: KnownLimits,
     /// The id and the rows of the last batch that was told of as limited.
     told: Option<(u64, [u8; 32])>,
 }
@@ -237,6 +247,11 @@ impl Maker<'_> {
     ) -> Result<Option<u64>, Ended> {
         let id = after.checked_add(1).context("no id is left")?;
         let bounds = from_the_ledger(self.exchange, self.exchange.bounds()).await?;
+        if bounds.has_limits {
+            self.learn_limits().await;
+        } else {
+            self.known = KnownLimits::default();
+        }
         let exchange = self.exchange;
         let open = || exchange.open_batch(id, Some(after), Kind::Changes);
         let mut batch = open();
@@ -267,6 +282,11 @@ impl Maker<'_> {
             batch
         };
         loop {
+            if self.shared.cutter.lock().undo_netting(&self.known.limits) {
+                (room, *closes_at) = (Room::Full, Instant::now());
+                batch = refilled(&self.shared.cutter.lock());
+                continue;
+            }
             let Some(flows) = self.shared.cutter.lock().flows() else {
                 batch = refilled(&self.shared.cutter.lock());
                 continue;
@@ -332,6 +352,17 @@ impl Maker<'_> {
             tell(Decided::Limited { id, reason, event, rows });
         }
         sleep(APPROVAL_PERIOD).await;
+        // Looser ones may let the batch pass, and still hold some of its events.
+        self.learn_limits().await;
+    }
+
+    async fn learn_limits(&mut self) {
+        let learning = async {
+            while self.exchange.update_limits(&mut self.known).await.is_err() {
+                sleep(WATCH_PERIOD).await;
+            }
+        };
+        from_the_ledger(self.exchange, learning).await;
     }
 
     /// A batch of old events is the books as of their time, which questions about the past go by.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use rootbook_client::submit::{AssetLimits, BatchLimits};
 use rootbook_exchange::{Amount, Bounds, Reason, Row, Shortfall, Sign};
 use rootbook_kafka::cutting::{Cut, Cutter, Event, Limited, Record, Room, Settings, Skips, Stop};
 use serde_json::json;
@@ -52,6 +53,19 @@ enum Answer {
 impl Ledger {
     fn last_cut(&self) -> Cut {
         self.notes.last().map_or(Cut::start("t", &[]), |note| Cut::decode(note).unwrap())
+    }
+
+    fn limits(&self) -> BatchLimits {
+        let units = |coins: i128| Amount(coins as u128 * UNIT);
+        let btc = AssetLimits {
+            most_in: self.most_in.map(units),
+            most_owed: self.most_owed.map(units),
+            ..AssetLimits::default()
+        };
+        BatchLimits {
+            listed: [("BTC".parse().unwrap(), btc)].into(),
+            others: Some(AssetLimits::default()),
+        }
     }
 
     fn submit(&mut self, after: usize, rows: Vec<Change>, note: &[u8], rng: &mut StdRng) -> Answer {
@@ -184,7 +198,7 @@ impl World {
         let Some(cut) = it.closed.take() else {
             if it.cutter.awaited(Duration::ZERO).is_none() {
                 it.cutter.close(self.most_rows, |row| it.sent.push(change(row)));
-                it.closed = Some(it.cutter.cut()?.0);
+                self.finish(it)?;
             }
             return Ok(false);
         };
@@ -208,8 +222,15 @@ impl World {
             Answer::Taken => return self.adopt(it).map(|()| false),
         }
         it.sent = it.cutter.rows().map(change).collect();
+        self.finish(it).map(|()| false)
+    }
+
+    fn finish(&self, it: &mut Connector) -> Result<(), Stop> {
+        while it.cutter.undo_netting(&self.ledger.limits()) {
+            it.sent = it.cutter.rows().map(change).collect();
+        }
         it.closed = Some(it.cutter.cut()?.0);
-        Ok(false)
+        Ok(())
     }
 
     /// Reads all that there is, and saves one batch.
@@ -546,6 +567,121 @@ fn no_later_event_of_a_backlog_shares_a_batch_with_a_wrong_deposit() {
         assert_eq!(world.waited, [["wrong"]]);
         assert_eq!(world.applied().len(), 3);
     }
+}
+
+/// Stamps the nth event, which came 5 s after the one before.
+type Clock = fn(i64) -> i64;
+
+const CLOCKS: [(&str, Clock); 7] = [
+    ("right", |n| 5000 * n),
+    ("one is fast", |n| if n == 0 { 300_000 } else { 5000 * n }),
+    ("the first is right, and the rest slow", |n| 5000 * n + if n == 0 { 900_000 } else { 1 }),
+    ("every other is slow", |n| 5000 * n + if n % 2 == 0 { 900_000 } else { 0 }),
+    ("backwards", |n| 900_000 - 5000 * n),
+    ("equal", |_| 7),
+    ("missing", |_| -1),
+];
+
+/// A backlog of these changes to one account, dealt to the partitions in turn.
+fn backlog(clock: Clock, partitions: usize, amounts: &[i128]) -> World {
+    let mut topic = vec![Partition::new(); partitions];
+    for (n, &amount) in amounts.iter().enumerate() {
+        let text = event(&n.to_string(), &[("kim", amount)]);
+        topic[n % partitions].push(Some((clock(n as i64), text)));
+    }
+    let mut world = World::new(0, topic, 1000);
+    world.ledger.books.insert(("kim".into(), "BTC".into()), 100);
+    world
+}
+
+/// Saves `count` events, with one connector or a new one for each batch.
+fn drain(world: &mut World, count: usize, restarts: bool) {
+    let mut it = world.start().unwrap();
+    for _ in 0..2 * count {
+        world.batch(&mut it).unwrap();
+        if restarts {
+            it = world.start().unwrap();
+        }
+    }
+    assert_eq!(world.applied().len(), count);
+    world.check_remaking();
+}
+
+/// One event from a fast clock made the rest of its partition one period.
+#[test]
+fn no_clock_lets_a_backlog_hide_a_deposit() {
+    let withdrawals = [-7; 7];
+    let deposit_first = [&[1, 50][..], &withdrawals].concat();
+    let deposit_last = [&[1][..], &withdrawals, &[50]].concat();
+    for (name, clock) in CLOCKS {
+        for (amounts, wrong) in [(&deposit_first, "1"), (&deposit_last, "8")] {
+            for (partitions, restarts) in [(1, false), (1, true), (2, false), (3, true)] {
+                let mut world = backlog(clock, partitions, amounts);
+                world.ledger.most_in = Some(10);
+                drain(&mut world, amounts.len(), restarts);
+                assert_eq!(world.waited, [[wrong]], "{name}, {partitions} partitions");
+            }
+        }
+    }
+}
+
+#[test]
+fn small_deposits_that_may_have_come_together_wait_together_whatever_follows() {
+    for (name, clock) in &CLOCKS[4..] {
+        for restarts in [false, true] {
+            let mut world = backlog(*clock, 1, &[-1, 6, -1, 6, -5, -5]);
+            world.ledger.most_in = Some(10);
+            drain(&mut world, 6, restarts);
+            assert_eq!(world.waited, [["1", "2", "3"]], "{name}");
+        }
+    }
+}
+
+#[test]
+fn no_clock_lets_a_backlog_hide_that_too_much_was_owed() {
+    for (name, clock) in CLOCKS {
+        let mut world = backlog(clock, 1, &[1, 4, 6, -5, -5]);
+        world.ledger.most_owed = Some(110);
+        drain(&mut world, 5, false);
+        assert_eq!(world.waited, [["2"]], "{name}");
+    }
+}
+
+#[test]
+fn a_batch_ends_at_a_withdrawal_or_one_side_of_a_trade_that_a_later_event_would_offset() {
+    let most_out = AssetLimits { most_out: Some(Amount(10 * UNIT)), ..AssetLimits::default() };
+    let balanced = AssetLimits { balanced: true, ..AssetLimits::default() };
+    for (limits, amount, kept) in [(most_out, 11, 1), (most_out, 10, 2), (balanced, 1, 1)] {
+        let mut world = backlog(|_| 0, 1, &[-amount, amount]);
+        let mut it = world.start().unwrap();
+        (0..3).for_each(|_| world.read(&mut it, 0, u64::MAX).unwrap());
+        world.take(&mut it).unwrap();
+        it.cutter.close(1000, |_| {});
+        let mut all = world.ledger.limits();
+        all.listed.values_mut().for_each(|btc| *btc = limits);
+        while it.cutter.undo_netting(&all) {}
+        assert_eq!(it.cutter.cut().unwrap().0.partitions[0].to, kept, "{limits:?}");
+    }
+}
+
+#[test]
+fn a_held_event_that_breaks_a_limit_does_not_keep_out_the_held_credit_that_it_needs() {
+    let events = [
+        event("wrong", &[("lee", -1), ("max", 50)]),
+        event("credit", &[("kim", -50), ("lee", 1)]),
+        event("trade", &[("ned", -50), ("kim", 50)]),
+    ];
+    let mut world = World::new(0, vec![partition(events.map(|text| (0, text)))], 100);
+    world.ledger.books.insert(("ned".into(), "BTC".into()), 50);
+    world.ends = vec![2];
+    let mut it = world.start().unwrap();
+    world.batch(&mut it).unwrap();
+    assert_eq!(world.ledger.last_cut().held().count(), 2);
+    world.ledger.most_in = Some(10);
+    world.ends = vec![3];
+    (0..8).for_each(|_| world.batch(&mut it).unwrap());
+    assert_eq!(world.waited, [["wrong"]]);
+    assert_eq!(world.applied().len(), 3);
 }
 
 #[test]

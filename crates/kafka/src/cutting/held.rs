@@ -18,12 +18,14 @@ pub(super) struct Held {
     pub waits_for: Option<Entry>,
     /// How many batches have found it uncovered, though they had all that there was.
     pub batches: u64,
+    /// How many have tried it in vain.
+    pub tries: u64,
 }
 
 impl Held {
     /// `None` for a bad event, which is never held.
     pub fn new(record: Record, waits_for: Option<Entry>) -> Option<Self> {
-        record.event.is_ok().then_some(Self { record, waits_for, batches: 0 })
+        record.event.is_ok().then_some(Self { record, waits_for, batches: 0, tries: 0 })
     }
 
     pub fn record(&self) -> &Record {

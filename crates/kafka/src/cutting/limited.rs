@@ -46,8 +46,8 @@ pub(super) fn culprit(items: &[Item], reason: Reason) -> Option<usize> {
 /// How many items lie within a period of the first. That follows from the topic alone, while what a
 /// batch has taken depends on its connector's past.
 pub(super) fn first_period(items: &[Item]) -> usize {
-    let end_ms = items.first().map_or(0, |first| first.record.time_ms.saturating_add(PERIOD_MS));
-    let is_later = |item: &Item| item.source == Source::Queue && item.record.time_ms >= end_ms;
+    let end_ms = items.first().map_or(0, |first| first.record.stamped_ms.saturating_add(PERIOD_MS));
+    let is_later = |item: &Item| item.source == Source::Queue && item.record.stamped_ms >= end_ms;
     items.iter().skip(1).position(is_later).map_or(items.len(), |at| at + 1)
 }
 

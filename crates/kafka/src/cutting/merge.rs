@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::event::Event;
+use super::period::PERIOD;
 use super::places::Place;
 
 /// How much later than a record one that was sent before it may reach another partition.
@@ -24,10 +25,14 @@ pub struct Fingerprint {
 #[derive(Clone, Debug)]
 pub struct Record {
     pub offset: u64,
-    /// The producer's or the broker's, in milliseconds since 1970. In a queue it never falls.
+    /// The producer's or the broker's, in milliseconds since 1970. Every connector reads the same.
+    pub(super) stamped_ms: i64,
+    /// The same, but never far ahead of our clock. In a queue it never falls.
     pub time_ms: i64,
     /// By the reader's stopwatch.
     pub arrived: Duration,
+    /// Whether its partition was seen to end just before, so that it is about as old as its arrival.
+    pub(super) was_seen_to_come: bool,
     /// Or what is wrong with it.
     pub event: Result<Event, String>,
     checksum: u32,
@@ -49,8 +54,10 @@ impl Record {
         let contents_checksum = contents.finalize();
         Self {
             offset,
+            stamped_ms: time_ms,
             time_ms: time_ms.min(latest_ms),
             arrived,
+            was_seen_to_come: false,
             event,
             checksum,
             contents_checksum,
@@ -98,6 +105,7 @@ impl Queue {
     pub fn push(&mut self, mut record: Record) {
         record.time_ms = record.time_ms.max(self.latest_ms);
         self.latest_ms = record.time_ms;
+        record.was_seen_to_come = self.was_at_end.is_some_and(|at| record.arrived <= at + PERIOD);
         self.was_heard = self.was_heard.max(Some(record.arrived));
         self.weight += record.weight();
         self.records.push_back(record);

@@ -18,6 +18,7 @@ mod held;
 mod item;
 mod limited;
 mod merge;
+mod netting;
 mod period;
 mod places;
 mod skips;
@@ -29,6 +30,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
+use rootbook_client::submit::BatchLimits;
 use rootbook_exchange::{Bounds, Flows, Note, Reason, Row, Shortfall};
 
 pub use cut::{Cut, PartitionCut};
@@ -290,11 +292,13 @@ impl Cutter {
             self.has_news = false;
             self.untried_batches = 0;
         }
-        let due = self.holds.iter().filter(|(_, held)| held.waits_for.is_none());
+        let mut due = Vec::from_iter(self.holds.iter().filter(|(_, it)| it.waits_for.is_none()));
+        // A batch that is narrowed keeps the first, which may need the credit of a later one.
+        due.sort_by_key(|(_, held)| held.tries);
         let on_trial = self.holds.iter().filter(|(_, held)| is_trial && held.waits_for.is_some());
         let alone = self.goes_alone.take();
         let may_go = |(place, _): &(&Place, _)| alone.is_none_or(|alone| alone == **place);
-        for (&place, held) in due.chain(on_trial).filter(may_go) {
+        for (&place, held) in due.into_iter().chain(on_trial).filter(may_go) {
             if self.draft.rows + held.event().row_count() <= most_rows {
                 held.event().rows().for_each(&mut send);
                 let record = held.record().clone();
@@ -407,6 +411,17 @@ impl Cutter {
         self.draft.openings.hold_uncovered(&mut self.draft.items, shortfalls);
     }
 
+    /// Takes out of the closed batch what would net away a breach of `limits`, and says whether there
+    /// was any. What is left must be looked at again.
+    pub fn undo_netting(&mut self, limits: &BatchLimits) -> bool {
+        let items = &self.draft.items;
+        let Some(kept) = netting::cut_at(items, limits) else { return false };
+        // Every connector has the first period, and so comes to the same rows from there.
+        let period = limited::first_period(items);
+        self.give_back(if period < items.len() { period } else { kept });
+        true
+    }
+
     /// Takes out of the closed batch what need not wait with the events that break a limit.
     pub fn limited(&mut self, reason: Reason) -> Limited {
         let items = &mut self.draft.items;
@@ -459,7 +474,10 @@ impl Cutter {
                 }
                 (Source::Queue, _) => {}
                 (Source::Holds(_), Fate::Held(entry)) => {
-                    self.holds.entry(place).and_modify(|held| held.waits_for = entry);
+                    self.holds.entry(place).and_modify(|held| {
+                        held.waits_for = entry;
+                        held.tries += 1;
+                    });
                 }
                 (Source::Holds(_), _) => drop(self.holds.remove(&place)),
             }

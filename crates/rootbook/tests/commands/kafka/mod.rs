@@ -342,6 +342,30 @@ fn later_withdrawals_in_a_backlog_do_not_hide_a_deposit_that_is_over_its_limit()
     expect_balances(&shell, &[("kim", 200)]);
 }
 
+/// Time never falls within a partition, so all that followed the fast clock's event was one period.
+#[test]
+fn one_fast_clock_does_not_let_a_backlog_hide_a_deposit() {
+    let broker = Broker::real(1);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    set_limits(&shell, "X,500,500");
+    let first_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 - 600_000;
+    let withdrawals = (1..49).map(|n| (5000 * n, -100));
+    for (n, (ms, change)) in [(295_000, 1), (0, 5000)].into_iter().chain(withdrawals).enumerate() {
+        let record = Record::new(TOPIC, event(&n.to_string(), &[("kim", change)]));
+        broker.send_record(record.partition(0).timestamp(first_ms + ms));
+    }
+    let running = shell.start_with_errors(&connector(&broker, ""));
+    await_words(&running, r#"the batch adds "5000" X"#);
+    drop(running);
+    let status = shell.run("status -c c --json").json(0);
+    assert_eq!(status["root"], root_with(&shell, &[("kim", 1)]));
+    let id = status["id"].as_u64().unwrap() + 1;
+    shell.run(&format!("approve -c c c/exchange/awaiting-approval.jsonl --id {id}")).succeeds();
+    let _running = shell.start(&connector(&broker, ""));
+    expect_balances(&shell, &[("kim", 201)]);
+}
+
 #[test]
 fn it_guesses_no_offsets_and_takes_no_topic_that_could_lose_events() {
     let broker = Broker::real(2);

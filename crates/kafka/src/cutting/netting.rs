@@ -1,0 +1,174 @@
+//! Keeps a batch's other events from making up for those that break a limit.
+//!
+//! The ledger sees only a batch's net change. Producers' clocks cannot show which events came together,
+//! so any run of a batch's events may have been a batch of its own. One that breaks a limit is made one.
+
+use std::collections::BTreeMap;
+
+use rootbook_client::submit::{AssetLimits, BatchLimits};
+use rootbook_exchange::{Amount, Asset, Flow, Sign};
+use rootbook_protocol::Total;
+
+use super::event::Event;
+use super::item::{Item, Source};
+use super::period::{PERIOD, PERIOD_MS};
+
+/// Stands for a total before the batch, which the connector does not know. No batch takes it below zero.
+const START: Total = Total { high: 1 << 64, low: 0 };
+
+/// How many items to keep, if all of them would pass the limits only by netting.
+pub(super) fn cut_at(items: &[Item], limits: &BatchLimits) -> Option<usize> {
+    if limits.is_empty() {
+        return None;
+    }
+    let mut walks = BTreeMap::new();
+    let mut steps = Vec::new();
+    for (at, item) in items.iter().enumerate() {
+        let Some(event) = item.sent() else { continue };
+        find_steps(event, &mut steps);
+        for (asset, step) in &steps {
+            // The ledger rejects a batch with an asset that is not listed.
+            let limits = limits.of(asset)?;
+            walks.entry(*asset).or_insert_with(|| Walk::new(limits)).take(at, item, step);
+        }
+    }
+    if walks.values().any(|walk| walk.is_rejected()) {
+        return None;
+    }
+    if let Some(run) = walks.values().filter_map(|walk| walk.breach).min_by_key(|run| run.last) {
+        let is_first = items[..run.first].iter().all(|item| item.sent().is_none());
+        return Some(if is_first { run.last + 1 } else { run.first });
+    }
+    // Only the ledger can tell whether a peak is over `most_owed`, and to ask costs a commit.
+    let peaks = walks.values().filter(|walk| walk.may_hide_a_peak());
+    let has_false_times = items.iter().any(has_false_time);
+    let doubted = peaks.filter(|walk| has_false_times || walk.falls_at_the_peaks_time);
+    doubted.map(|walk| walk.highest.after).min().filter(|_| !came_together(items))
+}
+
+fn has_false_time(item: &Item) -> bool {
+    item.record.stamped_ms.abs_diff(item.record.time_ms) >= PERIOD_MS.unsigned_abs()
+}
+
+/// By our own stopwatch.
+fn came_together(items: &[Item]) -> bool {
+    let records = items.iter().filter(|item| item.source == Source::Queue).map(|it| &it.record);
+    let first = records.clone().map(|record| record.arrived).min().unwrap_or_default();
+    records.into_iter().all(|it| it.was_seen_to_come && it.arrived <= first + 2 * PERIOD)
+}
+
+/// What one event does to an asset's total, and what it says that it does. Both wrap below zero.
+#[derive(Default)]
+struct Step {
+    change: Total,
+    flow: Total,
+}
+
+fn find_steps(event: &Event, steps: &mut Vec<(Asset, Step)>) {
+    steps.clear();
+    let changes = event.rows().map(|row| (row.asset, Flow::new(row.sign, Amount(row.amount))));
+    let flows = event.flows.iter().flat_map(|flows| flows.iter());
+    let changes =
+        changes.map(|(asset, by)| (asset, Step { change: signed(by), ..Step::default() }));
+    let flows = flows.map(|(asset, by)| (asset, Step { flow: signed(by), ..Step::default() }));
+    steps.extend(changes.chain(flows));
+    steps.sort_unstable_by_key(|(asset, _)| *asset);
+    steps.dedup_by(|(asset, step), (kept_asset, kept)| {
+        if asset == kept_asset {
+            *kept = Step { change: kept.change.plus(step.change), flow: kept.flow.plus(step.flow) };
+        }
+        asset == kept_asset
+    });
+    steps.retain(|(_, step)| step.change != Total::default() || step.flow != Total::default());
+}
+
+fn signed(flow: Flow) -> Total {
+    match flow.sign() {
+        Sign::Plus => flow.amount().into(),
+        Sign::Minus => Total::default().minus(flow.amount().into()),
+    }
+}
+
+/// Items that break a limit together.
+#[derive(Clone, Copy)]
+struct Run {
+    first: usize,
+    last: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Point {
+    total: Total,
+    /// How many items lead to it.
+    after: usize,
+    /// Of the last of those.
+    stamped_ms: i64,
+}
+
+/// One asset's total, from event to event.
+struct Walk<'a> {
+    limits: &'a AssetLimits,
+    total: Total,
+    /// What the flows would make it.
+    stated: Total,
+    lowest: Point,
+    highest: Point,
+    falls_at_the_peaks_time: bool,
+    /// The one that ends first.
+    breach: Option<Run>,
+}
+
+impl<'a> Walk<'a> {
+    fn new(limits: &'a AssetLimits) -> Self {
+        let start = Point { total: START, after: 0, stamped_ms: 0 };
+        Self {
+            limits,
+            total: START,
+            stated: START,
+            lowest: start,
+            highest: start,
+            falls_at_the_peaks_time: false,
+            breach: None,
+        }
+    }
+
+    fn take(&mut self, at: usize, item: &Item, step: &Step) {
+        let before = self.total;
+        self.total = before.plus(step.change);
+        self.stated = self.stated.plus(step.flow);
+        let here = Point { total: self.total, after: at + 1, stamped_ms: item.record.stamped_ms };
+        if self.total <= self.lowest.total {
+            self.lowest = here;
+        }
+        if self.total >= self.highest.total {
+            self.highest = here;
+            self.falls_at_the_peaks_time = false;
+        }
+        self.falls_at_the_peaks_time |=
+            self.total < before && here.stamped_ms == self.highest.stamped_ms;
+        let first = if self.limits.balanced && step.change != step.flow {
+            Some(at)
+        } else {
+            let mut extremes = [self.lowest, self.highest].into_iter();
+            extremes.find(|point| self.is_too_far_from(point.total)).map(|point| point.after)
+        };
+        self.breach = self.breach.or(first.map(|first| Run { first, last: at }));
+    }
+
+    fn is_too_far_from(&self, earlier: Total) -> bool {
+        let (most, distance) = match self.total < earlier {
+            true => (self.limits.most_out, earlier.minus(self.total)),
+            false => (self.limits.most_in, self.total.minus(earlier)),
+        };
+        most.is_some_and(|most| distance > most.into())
+    }
+
+    /// Whether the whole batch breaks a limit, and so hides nothing.
+    fn is_rejected(&self) -> bool {
+        self.is_too_far_from(START) || self.limits.balanced && self.total != self.stated
+    }
+
+    fn may_hide_a_peak(&self) -> bool {
+        self.limits.most_owed.is_some() && self.highest.total > self.total.max(START)
+    }
+}
