@@ -57,6 +57,29 @@ The obvious form, 500 ms from the batch's first event, lets one producer's slow 
 
 The spool sends each file as its own batch, and the PostgreSQL recipe's `follow` each close, however far behind they are. But the recipe can cut only where it took a snapshot. While nothing calls `close()`, all trades go into one batch, and `mend` skips batches. Its page says so.
 
+### A fast clock hid it again
+
+Time never falls within a partition's queue. So one event from a clock that was five minutes fast made those minutes one period, and the deposit was signed again. Equal or missing timestamps did the same, as did a clock so fast that all its times were cut back to ours.
+
+| Option | Why not |
+|---|---|
+| Cut by each event's own timestamp | It does nothing for equal or missing ones. Two producers whose clocks differ would also get a batch for each event, which lets a flood of small mistakes through. |
+| Never put a rise and a fall of one asset into a batch | It needs no limits, but costs a commit at every turn, and splits a flood too. |
+| **The connector reads the limits, and makes a batch of any run of events that breaks one** | Chosen. The ledger still decides. A batch that hides nothing costs only one more round trip, for new control records. |
+
+`cutting/netting.rs` looks at each batch whose net change would pass:
+
+| It finds | Then |
+|---|---|
+| Events in a row that break `most_in` or `most_out`, or one that is not `balanced` | What came before them is saved, and they are sent alone. This holds on a live topic too, so a restart comes to the same rows. |
+| That the partitions' largest swings would break one together | The same, with a part of each partition. Repeats are judged again, or an event whose first copy was given back would be lost. |
+| A peak in an asset that has `most_owed`, among timestamps that are equal or plainly false | The batch ends at the peak. The connector knows no totals, so this costs a commit even when all is well. |
+
+The last two are left out for events that the connector saw arrive together. All three fail safe: a person may be asked about events that in truth came far apart.
+
+A batch is narrowed by the events' own timestamps, which every connector reads alike, and not by the queue's. So the honest minutes behind a fast clock pass period by period, and need no approval.
+Held events go in the order of their failed tries. In the order of their offsets, one that broke a limit could keep out the held credit that it needed, for ever.
+
 ## How it is checked
 
 The checker's record has each change of `most_in`, each approval and each withdrawal, with the time for which it was in doubt. A `too_much_in` must name the amount that the model adds after a batch that it can have followed, and a limit that can have been in force, for rows that were not surely approved. A saved batch over every such limit must have been possibly approved.
@@ -82,7 +105,10 @@ The slowest roots took 16 to 48 ms without limits, and 14 to 20 with them. `limi
 
 ## Open
 
-- While there are limits, the connector gains on a backlog only if a ticket and a commit take under 500 ms together. Events that all carry one time are one period.
+- While there are limits, the connector gains on a backlog only if a ticket and a commit take under 500 ms together. That has not been timed since it also asks for control records.
+- Timestamps still end a period. Deposits that are each within the limit, and that differing clocks stamp over 500 ms apart, pass in separate batches. Nothing tells them from an honest backlog, all of which would otherwise wait.
+- A peak over `most_owed` is looked for only in the merged order, and only where timestamps are equal or plainly false.
+- Events that all carry one time are one period, which ends where the reading did. If several of them wait together, a restart may ask for an approval of other rows. One event that waits alone is always the same.
 - The PostgreSQL recipe nets whatever happens while no batch is closed.
 - An approval needs the store. While that is away, a batch that breaks a limit waits.
 - A change of the approver's certificate needs its folder back in the cluster folder, as for any job. So does a new authority.

@@ -638,6 +638,22 @@ fn small_deposits_that_may_have_come_together_wait_together_whatever_follows() {
 }
 
 #[test]
+fn deposits_on_several_partitions_wait_together_if_no_clock_tells_them_apart() {
+    for (name, clock) in &CLOCKS[5..] {
+        for restarts in [false, true] {
+            let mut world = backlog(*clock, 2, &[-1, -1, 6, 6, -6, -6]);
+            // It counts in place of its first copy, which is given back.
+            let repeat = world.topic[0][2].clone();
+            world.topic[1].insert(0, repeat);
+            world.ends[1] += 1;
+            world.ledger.most_in = Some(10);
+            drain(&mut world, 6, restarts);
+            assert_eq!(world.waited, [["2", "3"]], "{name}");
+        }
+    }
+}
+
+#[test]
 fn no_clock_lets_a_backlog_hide_that_too_much_was_owed() {
     for (name, clock) in CLOCKS {
         let mut world = backlog(clock, 1, &[1, 4, 6, -5, -5]);

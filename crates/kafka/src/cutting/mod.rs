@@ -26,7 +26,7 @@ mod stop;
 mod window;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -40,6 +40,7 @@ use held::{Held, Holds};
 use item::{Fate, Item, Source};
 use merge::Queue;
 pub use merge::Record;
+use netting::Keep;
 pub use period::PERIOD;
 use period::Period;
 pub use places::{Offsets, Place, Places};
@@ -415,11 +416,36 @@ impl Cutter {
     /// was any. What is left must be looked at again.
     pub fn undo_netting(&mut self, limits: &BatchLimits) -> bool {
         let items = &self.draft.items;
-        let Some(kept) = netting::cut_at(items, limits) else { return false };
+        let Some(keep) = netting::find(items, limits) else { return false };
         // Every connector has the first period, and so comes to the same rows from there.
         let period = limited::first_period(items);
-        self.give_back(if period < items.len() { period } else { kept });
+        match keep {
+            _ if period < items.len() => self.give_back(period),
+            Keep::First(kept) => self.give_back(kept),
+            Keep::Partitions(ends) => self.keep_partitions(&ends),
+        }
         true
+    }
+
+    /// Each item is judged again, since a repeat's first copy may be in a partition that is given back.
+    fn keep_partitions(&mut self, ends: &BTreeMap<usize, usize>) {
+        let taken = self.draft.items.iter().enumerate().filter(|(at, item)| {
+            item.source == Source::Queue && Some(at) < ends.get(&item.place.partition)
+        });
+        let places = Vec::from_iter(taken.map(|(_, item)| item.place));
+        self.give_back(0);
+        let Draft { rows: room, openings, .. } = mem::take(&mut self.draft);
+        self.draft.openings = openings;
+        for place in places {
+            let record = self.queues[place.partition].front().expect("it was just given back");
+            let fate = self.judge(place, record, usize::MAX).expect("it has been judged before");
+            let sent = record.event.as_ref().ok().filter(|_| fate == Fate::In);
+            if self.draft.rows > 0 && self.draft.rows + sent.map_or(0, Event::row_count) > room {
+                break;
+            }
+            let record = self.queues[place.partition].pop_below(u64::MAX).expect("it is the next");
+            self.draft.push(Item { place, record, source: Source::Queue, fate });
+        }
     }
 
     /// Takes out of the closed batch what need not wait with the events that break a limit.

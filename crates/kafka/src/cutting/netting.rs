@@ -16,20 +16,32 @@ use super::period::{PERIOD, PERIOD_MS};
 /// Stands for a total before the batch, which the connector does not know. No batch takes it below zero.
 const START: Total = Total { high: 1 << 64, low: 0 };
 
-/// How many items to keep, if all of them would pass the limits only by netting.
-pub(super) fn cut_at(items: &[Item], limits: &BatchLimits) -> Option<usize> {
+/// What to keep of a batch.
+pub(super) enum Keep {
+    First(usize),
+    /// Of these partitions only, the items before an index.
+    Partitions(BTreeMap<usize, usize>),
+}
+
+/// `None` unless the items would pass the limits only by netting.
+pub(super) fn find(items: &[Item], limits: &BatchLimits) -> Option<Keep> {
     if limits.is_empty() {
         return None;
     }
     let mut walks = BTreeMap::new();
+    let mut by_partition = BTreeMap::<Asset, BTreeMap<usize, Walk>>::new();
     let mut steps = Vec::new();
     for (at, item) in items.iter().enumerate() {
         let Some(event) = item.sent() else { continue };
         find_steps(event, &mut steps);
         for (asset, step) in &steps {
             // The ledger rejects a batch with an asset that is not listed.
-            let limits = limits.of(asset)?;
-            walks.entry(*asset).or_insert_with(|| Walk::new(limits)).take(at, item, step);
+            let new = Walk::new(limits.of(asset)?);
+            walks.entry(*asset).or_insert(new).take(at, item, step);
+            if item.source == Source::Queue {
+                let own = by_partition.entry(*asset).or_default().entry(item.place.partition);
+                own.or_insert(new).take(at, item, step);
+            }
         }
     }
     if walks.values().any(|walk| walk.is_rejected()) {
@@ -37,13 +49,35 @@ pub(super) fn cut_at(items: &[Item], limits: &BatchLimits) -> Option<usize> {
     }
     if let Some(run) = walks.values().filter_map(|walk| walk.breach).min_by_key(|run| run.last) {
         let is_first = items[..run.first].iter().all(|item| item.sent().is_none());
-        return Some(if is_first { run.last + 1 } else { run.first });
+        return Some(Keep::First(if is_first { run.last + 1 } else { run.first }));
+    }
+    if came_together(items) {
+        return None;
+    }
+    if let Some(keep) = by_partition.values().find_map(spread_breach) {
+        return Some(keep);
     }
     // Only the ledger can tell whether a peak is over `most_owed`, and to ask costs a commit.
     let peaks = walks.values().filter(|walk| walk.may_hide_a_peak());
     let has_false_times = items.iter().any(has_false_time);
     let doubted = peaks.filter(|walk| has_false_times || walk.falls_at_the_peaks_time);
-    doubted.map(|walk| walk.highest.after).min().filter(|_| !came_together(items))
+    doubted.map(|walk| walk.highest.after).min().map(Keep::First)
+}
+
+/// Only clocks order one partition's events among another's, so their largest swings may have coincided.
+fn spread_breach(walks: &BTreeMap<usize, Walk>) -> Option<Keep> {
+    let limits = walks.values().next()?.limits;
+    let breach = |most: Option<Amount>, swing: fn(&Walk) -> Option<(Total, Run)>| {
+        let swings = walks.iter().filter_map(|(partition, walk)| Some((*partition, swing(walk)?)));
+        let sum = swings.clone().fold(Total::default(), |sum, (_, (size, _))| sum.plus(size));
+        (sum > most?.into()).then(|| Vec::from_iter(swings.map(|(at, (_, run))| (at, run))))
+    };
+    let runs = breach(limits.most_in, |walk| walk.largest_rise)
+        .or_else(|| breach(limits.most_out, |walk| walk.largest_fall))?;
+    // What comes before them is saved first.
+    let are_first = runs.iter().all(|(_, run)| run.first == 0);
+    let end = |run: Run| if are_first { run.last + 1 } else { run.first };
+    Some(Keep::Partitions(runs.into_iter().map(|(at, run)| (at, end(run))).collect()))
 }
 
 fn has_false_time(item: &Item) -> bool {
@@ -89,7 +123,7 @@ fn signed(flow: Flow) -> Total {
     }
 }
 
-/// Items that break a limit together.
+/// The indices of items that follow each other.
 #[derive(Clone, Copy)]
 struct Run {
     first: usize,
@@ -106,6 +140,7 @@ struct Point {
 }
 
 /// One asset's total, from event to event.
+#[derive(Clone, Copy)]
 struct Walk<'a> {
     limits: &'a AssetLimits,
     total: Total,
@@ -114,7 +149,9 @@ struct Walk<'a> {
     lowest: Point,
     highest: Point,
     falls_at_the_peaks_time: bool,
-    /// The one that ends first.
+    largest_rise: Option<(Total, Run)>,
+    largest_fall: Option<(Total, Run)>,
+    /// Of the runs that break a limit, the one that ends first.
     breach: Option<Run>,
 }
 
@@ -128,6 +165,8 @@ impl<'a> Walk<'a> {
             lowest: start,
             highest: start,
             falls_at_the_peaks_time: false,
+            largest_rise: None,
+            largest_fall: None,
             breach: None,
         }
     }
@@ -146,6 +185,14 @@ impl<'a> Walk<'a> {
         }
         self.falls_at_the_peaks_time |=
             self.total < before && here.stamped_ms == self.highest.stamped_ms;
+        for (largest, size, from) in [
+            (&mut self.largest_rise, self.total.minus(self.lowest.total), self.lowest),
+            (&mut self.largest_fall, self.highest.total.minus(self.total), self.highest),
+        ] {
+            if size > largest.map_or(Total::default(), |(size, _)| size) {
+                *largest = Some((size, Run { first: from.after, last: at }));
+            }
+        }
         let first = if self.limits.balanced && step.change != step.flow {
             Some(at)
         } else {
