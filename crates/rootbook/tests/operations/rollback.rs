@@ -184,6 +184,7 @@ fn a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones_or_gives_t
     put_back_all_but_an_added_ledger_node(false);
 }
 
+/// If all of them wait, the command that they advise must bring the saved batch back.
 #[test]
 fn with_the_store_put_back_too_its_log_may_leave_them_waiting_for_an_anchor() {
     put_back_all_but_an_added_ledger_node(true);
@@ -205,21 +206,39 @@ fn put_back_all_but_an_added_ledger_node(is_store_old: bool) {
     assert_eq!(holder["batch"], site.saved());
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
     start(&site, &old);
-    eventually("most old nodes have halted, or the rest hold the saved batch", || {
+    let lacks_slots = |node: &Value| {
+        node["state"] != "ready" && node["detail"].to_string().contains("lacks slot")
+    };
+    eventually("most old nodes have halted, or the rest hold the saved batch or wait", || {
         let is_old = |node: &Value| LEDGERS.iter().any(|name| node["name"] == *name);
         let mut rest = site.status();
         rest.retain(|node| is_old(node) && node["state"] != "halted");
-        let lacks_slots = |node: &Value| node["detail"].to_string().contains("lacks slot");
-        let is_level = |node: &Value| {
-            (node["state"] == "ready" || is_store_old && lacks_slots(node))
-                && node["root"] == holder["root"]
-        };
-        matches!(&rest[..], [last] if last["state"] != "ready") || rest.iter().all(is_level)
+        let is_level = |node: &Value| node["state"] == "ready" && node["root"] == holder["root"];
+        // One that has the log need not publish the batch while the anchor lacks it.
+        let waits = |node: &Value| is_store_old && lacks_slots(node);
+        matches!(&rest[..], [last] if last["state"] != "ready")
+            || rest.iter().all(|node| is_level(node) || waits(node))
     });
     let line = "submit -c c - --id 9 --timeout 3 --json";
     let answer = site.shell.pipe("account,asset,change\neve,BTC,9\n", line);
     let is_next = || answer.json(0)["batch"] == site.saved() + 1;
     assert!(answer.code == Some(2) || is_next(), "{}", answer.stdout);
+
+    let mut nodes = site.status();
+    nodes.retain(|node| node["role"] == "ledger");
+    if nodes.iter().all(|node| node["state"] != "halted" && lacks_slots(node)) {
+        let detail = nodes[3]["detail"].as_str().unwrap();
+        let advice = detail.split_once("`rootbook ").unwrap().1.split('`').next().unwrap();
+        let names = [&LEDGERS[..], &["ledger-4"]].concat();
+        names.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+        site.shell.run(&format!("{advice} -c c")).succeeds();
+        start(&site, &names);
+        let is_back =
+            |node: &Value| node["state"] == "ready" && node["batch"].as_u64() >= Some(site.saved());
+        until_every_ledger_node(&site, "has the saved batch", is_back);
+        let outcome = site.shell.run(&format!("outcome -c c --id {} --json", site.saved()));
+        assert_eq!(outcome.json(0)["root"], holder["root"]);
+    }
 }
 
 #[test]
