@@ -167,6 +167,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Leaves and last batches, tested on real processes](runs/leaves-and-last-batches-tested.md)
 - [Kafka, the fallback and the admin key, tested on real processes](runs/kafka-fallback-and-keys-tested.md)
 - [The control record, tested on real processes](runs/control-record-tested.md)
+- [The control record under load, and after each upgrade](runs/control-record-under-load.md)
 - [A first run from the manual alone](first-run.md)
 - [What a reading of the code found](review-findings.md)
 - [Readings since 0.3.0](readings/README.md)

@@ -59,7 +59,7 @@ Each ledger node reads the anchor twice in five seconds, for a record whose auth
 
 ## How it was tested
 
-[A tester found ten faults](runs/control-record-tested.md), and each now has a test.
+[A tester found ten faults](runs/control-record-tested.md), and each now has a test. [The jobs under load, and the upgrade of each release](runs/control-record-under-load.md) were run as real processes.
 
 ## What is left, in order
 

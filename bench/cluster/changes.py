@@ -1,0 +1,183 @@
+#!/usr/bin/env python3
+"""What each routine job does to roots, with every node's folder out of the operator's reach.
+
+A batch closes every half second while members, auditors, the signing key and all certificates change and
+nodes are killed. It prints each job's time and slowest root. ROOTBOOK names the command.
+"""
+
+import json
+import os
+import random
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from contextlib import chdir
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+ROOTBOOK = os.environ.get("ROOTBOOK", str(Path(__file__).parents[2] / "target/release/rootbook"))
+PORT = int(os.environ.get("PORT", "21000"))
+ROWS = int(os.environ.get("ROWS", "5000"))
+INTERVAL = 0.5
+
+nodes: dict[str, subprocess.Popen[bytes]] = {}
+spare_ports = count(PORT + 100, 2)
+
+
+def run(line: str) -> Any:
+    words = [ROOTBOOK, *line.split(), "--json"]
+    ran = subprocess.run(words, capture_output=True, text=True, check=False)
+    assert ran.returncode == 0, ran
+    return json.loads(ran.stdout)
+
+
+def start(*names: str) -> None:
+    for name in names:
+        with Path(f"{name}.log").open("ab") as log:
+            nodes[name] = subprocess.Popen([ROOTBOOK, "node", f"machines/{name}"], stderr=log)
+    deadline = time.monotonic() + 60
+    while any(it["state"] != "ready" for it in run("status -c c")["nodes"] if it["name"] in names):
+        assert time.monotonic() < deadline, f"{names} did not get ready"
+        time.sleep(0.2)
+
+
+def kill(name: str) -> None:
+    node = nodes.pop(name)
+    node.kill()
+    node.wait()
+
+
+def leader() -> str:
+    return str(next(it["name"] for it in run("status -c c")["nodes"] if it["leader"]))
+
+
+def join(name: str, token: str) -> None:
+    run(f"join machines/{name} --token {token}")
+    start(name)
+
+
+def add(kind: str) -> None:
+    invited = run(f"{kind} add -c c --at 127.0.0.1:{next(spare_ports)} --invite")
+    join(invited["name"], invited["token"])
+
+
+def enrol() -> None:
+    key = run("auditor keygen machines/firm --name firm")["key"]
+    join("firm", run(f"auditor enrol -c c --name firm --key {key} --require 3 --invite")["token"])
+
+
+def remove(line: str, name: str) -> None:
+    run(f"{line} {name} -c c")
+    kill(name)
+
+
+def move(name: str) -> None:
+    token = run(f"move -c c {name} --to 127.0.0.1:{next(spare_ports)}")["token"]
+    kill(name)
+    Path("machines", name).rename(f"old-{name}")
+    join(name, token)
+
+
+def without(name: str, job: Callable[[], object]) -> None:
+    kill(name)
+    job()
+    start(name)
+
+
+def change_authority() -> None:
+    run("certificates add -c c --authority")
+    run("certificates renew -c c")
+
+
+JOBS: dict[str, Callable[[], object]] = {
+    "nothing": lambda: time.sleep(5),
+    "add a relay, with the leader killed": lambda: without(leader(), lambda: add("relay")),
+    "add a proof server": lambda: add("prover"),
+    "enrol an auditor, with a relay killed": lambda: without("relay-1", enrol),
+    "revoke an auditor": lambda: remove("auditor revoke --name", "auditor-2"),
+    "add a ledger node": lambda: add("ledger"),
+    "remove the leader": lambda: remove("ledger remove", leader()),
+    "move the leader": lambda: move(leader()),
+    "change the signing key": lambda: run("signing-key change -c c"),
+    "renew the servers' certificates": lambda: run("certificates renew -c c"),
+    "change the authority and every certificate": change_authority,
+}
+
+
+class Load:
+    """Each batch also pays `kim` 1, so her balance is its number."""
+
+    def __init__(self) -> None:
+        words = [ROOTBOOK, "stream", "-c", "c", "--after", "0", "--json"]
+        self.stream = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.closed: list[float] = []
+        self.saved: list[float] = []
+        self.is_done = threading.Event()
+        self.threads = [threading.Thread(target=it, daemon=True) for it in (self.write, self.read)]
+        for thread in self.threads:
+            thread.start()
+
+    def write(self) -> None:
+        assert self.stream.stdin
+        began = time.monotonic()
+        for batch in count(1):
+            users = (f"user-{int(random.paretovariate(0.2)) % 10**6}" for _ in range(ROWS - 1))
+            rows = ({"account": it, "asset": "BTC", "change": "1"} for it in ("kim", *users))
+            self.stream.stdin.writelines(json.dumps(it) + "\n" for it in ({"open": batch}, *rows))
+            self.stream.stdin.flush()
+            due = began + batch * INTERVAL
+            time.sleep(max(0, due - time.monotonic()))
+            self.closed.append(due)
+            print(json.dumps({"close": batch, "rows": ROWS}), file=self.stream.stdin, flush=True)
+            if self.is_done.is_set():
+                return self.stream.stdin.close()
+
+    def read(self) -> None:
+        assert self.stream.stdout
+        for line in self.stream.stdout:
+            assert json.loads(line)["outcome"] == "saved", line
+            self.saved.append(time.monotonic())
+
+    def finish(self) -> None:
+        self.is_done.set()
+        for thread in self.threads:
+            thread.join()
+        assert self.stream.wait() == 0 and len(self.saved) == len(self.closed)
+
+
+def measure() -> None:
+    Path("books.csv").write_text("account,asset,balance\nlee,BTC,1\n")
+    run(f"init c --genesis books.csv --provers 1 --relays 2 --auditors 3 --base-port {PORT}")
+    names = [file.parent.name for file in Path("c").glob("*/node.toml")]
+    Path("machines").mkdir()
+    for name in names:
+        Path("c", name).rename(Path("machines", name))
+    start(*names)
+    load = Load()
+    spans = {}
+    for title, job in JOBS.items():
+        began = time.monotonic()
+        job()
+        seconds = time.monotonic() - began
+        time.sleep(3 * INTERVAL)
+        receipt = run("prove -c c kim BTC")
+        assert receipt["balance"] == str(receipt["batch"]) and not receipt["stale"], receipt
+        spans[title] = began, time.monotonic(), seconds
+    load.finish()
+    for title, (began, ended, seconds) in spans.items():
+        waits = [saved - at for at, saved in zip(load.closed, load.saved) if began <= at < ended]
+        print(f"{title}: {seconds:.1f} s, slowest of {len(waits)} roots {1000 * max(waits):.0f} ms")
+    late = sum(saved - at > INTERVAL for at, saved in zip(load.closed, load.saved))
+    print(f"{late} of {len(load.saved)} roots late")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder, chdir(folder):
+        try:
+            measure()
+        finally:
+            for name in list(nodes):
+                kill(name)

@@ -1,0 +1,19 @@
+# The control record under load, and after each upgrade
+
+These ran as real processes on loopback, from a debug build, on a machine with six to ten times more work than cores. They show what works, and not how fast.
+
+## Every routine job
+
+`bench/cluster/changes.py` puts every node's folder out of the operator's reach, and closes a batch each half second. It adds a relay with the leader killed, a proof server, an auditor with a relay killed, and a ledger node.
+It revokes an auditor, removes the leader and moves the next, and changes the signing key, the servers' certificates, and the authority with every certificate.
+
+In four runs no file was copied, every batch was saved, and a receipt with the right balance followed each job. Three had 8 to 11 late roots of about 120.
+**In the first, roots stopped for 51 s while the leader was moved.** The load average was then 344, its logs were not kept, and the cause is not known.
+
+## Upgrades
+
+A cluster was founded by each of 0.3.0, `dcf91ee`, `2124f31e`, `19374bec` and `76499c28`. Its three auditors ran on in that release, while its servers were upgraded and their folders moved out of reach.
+Then came `split-keys`, a relay's `join`, a new signing key, a revocation, `certificates renew`, and a restart of each server.
+
+After each step the old release verified a new receipt, which all auditors in service had cosigned. The first receipt verified at the end. Only the auditors of 0.3.0 were sent a file, the roster that `renew` asks for.
+Before `renew` stopped for that, they were cut off when the relay restarted.
