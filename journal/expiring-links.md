@@ -29,7 +29,15 @@ A token has its time of issue, and the control record has how long that lasts. S
 A longer one brings them back, so it is a weakening, and can be set to need two people. A token from over a minute ahead is refused, or an issuer with a wrong clock would make long ones.
 
 A proof server that was down during the change would honour old links until its next question about the roster. So it asks for later records before its first answer.
-One that is running and cut off from every member goes on as it was, and `links` names it.
+One that reaches neither the store nor any member with the change goes on as it was, and `links` names it.
+
+A tester found three faults in the first version:
+
+| Fault | Fix |
+|---|---|
+| It took the first answer, which came from a relay that had been down with it. | It takes most ledger nodes' word, or else every answer and the store's. With the ledger silent, a start takes up to 2.8 s longer. |
+| A server that could not save the record never went by it. | A record that verifies counts for links at once, saved or not. |
+| One ledger node with a slow clock replaced its keys with old ones, for an hour. | Keys are merged, and the next node is asked while today's is missing. |
 
 ## The keys
 

@@ -24,6 +24,7 @@ mod server;
 mod settings;
 mod short;
 mod standby;
+mod stored_records;
 
 use std::sync::Arc;
 
@@ -51,6 +52,7 @@ pub use settings::{
 };
 pub use short::{Inserts, ShortSlice, shorten};
 pub use standby::Standby;
+pub use stored_records::stored_records;
 
 /// The trust file as it is now. For one that never changes, `watch::channel(trust).1` will do.
 pub type LiveTrust = watch::Receiver<Arc<Trust>>;

@@ -46,7 +46,9 @@ impl<Q, A> Counter<Q, A> {
 #[derive(Default)]
 pub struct RecordSync {
     newest: watch::Sender<Option<SignedRecord>>,
-    /// The newest's, or 0. Every proof reads it, and so takes no lock.
+    /// The last record that was [heeded](Self::heed): the number after it, and whether links expire.
+    heeded: watch::Sender<(u64, bool)>,
+    /// That record's, or 0. Every proof reads it, and so takes no lock.
     links_last_ms: AtomicU64,
     unordered: Mutex<Vec<SignedRecord>>,
     refused: Mutex<Option<u64>>,
@@ -72,9 +74,26 @@ impl RecordSync {
     }
 
     pub fn show(&self, newest: Option<SignedRecord>) {
-        let last_ms = newest.as_ref().and_then(|newest| newest.record().links_last_ms);
-        self.links_last_ms.store(last_ms.map_or(0, |ms| ms.max(1)), Ordering::Release);
+        newest.iter().for_each(|newest| self.heed(newest));
         self.newest.send_if_modified(|shown| std::mem::replace(shown, newest) != *shown);
+    }
+
+    /// Goes by a sound record's word on links, unless a later one was heeded. It need not have been saved.
+    pub fn heed(&self, record: &SignedRecord) {
+        let last_ms = record.record().links_last_ms;
+        self.heeded.send_if_modified(|heeded| {
+            let is_latest = record.number() + 1 >= heeded.0;
+            if is_latest {
+                *heeded = (record.number() + 1, last_ms.is_some());
+                self.links_last_ms.store(last_ms.map_or(0, |ms| ms.max(1)), Ordering::Release);
+            }
+            is_latest
+        });
+    }
+
+    pub async fn until_links_expire(&self) {
+        let mut heeded = self.heeded.subscribe();
+        drop(heeded.wait_for(|(_, do_expire)| *do_expire).await.expect("we hold the sender"));
     }
 
     /// `None` while links last for ever.

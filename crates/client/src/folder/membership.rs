@@ -184,7 +184,12 @@ fn answer_about_records(
 impl Membership {
     /// Gives the number that is due next.
     fn take_records(&mut self, offered: &[SignedRecord]) -> Result<u64> {
-        match self.folder.take_records(offered, role_of(&self.transport)) {
+        let role = role_of(&self.transport);
+        // First, since links that have ended must not go on for want of room on this disk.
+        if let Some(last) = self.folder.last_sound(offered, role) {
+            self.transport.record_sync().heed(last);
+        }
+        match self.folder.take_records(offered, role) {
             Err(error) if self.is_content_without_file(&error) => {}
             taken => taken.inspect_err(|_| self.transport.record_sync().note_refusal())?,
         }

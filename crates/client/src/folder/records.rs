@@ -169,6 +169,15 @@ impl Folder {
         self.advance_roster(&edition)
     }
 
+    /// The newest that [`Self::take_records`] would save.
+    pub fn last_sound<'a>(
+        &self,
+        offered: &'a [SignedRecord],
+        role: Role,
+    ) -> Option<&'a SignedRecord> {
+        self.checked(offered, self.records().newest().ok()?.as_ref(), role).ok()?.last()
+    }
+
     /// Fails unless [`Self::take_records`] would take it.
     pub fn check_record(&self, next: SignedRecord, role: Role) -> Result<()> {
         let newest = self.records().newest()?;

@@ -164,7 +164,9 @@ impl Prover {
             () = self.reach_head(feed) => {}
             () = halted => {}
         }
-        self.tokens.take_later_records().await;
+        let slicing = self.reader.newest().map(|newest| newest.published().header().slicing);
+        let store = slicing.map(|slicing| self.past.history.unfounded(slicing));
+        self.tokens.take_later_records(store).await;
         // If its source is behind, it may have given a later batch before it restarted.
         let accepted = self.progress.borrow().accepted.map(|signed| signed.header.batch);
         let held = self.reader.window().map(|held| *held.end());

@@ -9,12 +9,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rootbook_archive::HistoryStore;
 use rootbook_client::folder::membership::fetch_records;
+use rootbook_feed::stored_records;
 use rootbook_io::{Clock, Host, Lane, Retry};
 use rootbook_protocol::{DayKey, Digest, Tag, Token, TokenAnswer, TokenRequest};
 use rootbook_rpc::{Call, CallError, Peer, Refusal, Request, Response, Role, Route};
-use rootbook_rpc::{StatusCode, Transport, declared_bytes, read_json, reply};
+use rootbook_rpc::{SignedRecord, StatusCode, Transport, declared_bytes, read_json, reply};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -26,6 +29,7 @@ const RENEW_EVERY: Duration = Duration::from_secs(3600);
 /// The first requests after links begin to expire wait so long for the keys.
 const KEYS_WAIT: Duration = Duration::from_secs(1);
 const LEDGER_PATIENCE: Duration = Duration::from_millis(800);
+const STORE_PATIENCE: Duration = Duration::from_secs(2);
 /// An issuer whose clock is further ahead would make links that last too long.
 const MOST_AHEAD_MS: u64 = 60_000;
 
@@ -153,38 +157,56 @@ impl Tokens {
     }
 
     /// Before the first answer. A server that was down when links began to expire would honour old ones.
-    pub async fn take_later_records(&self) {
+    /// Its relay may have been down with it, so it takes most ledger nodes' word, or else all that it can get.
+    pub async fn take_later_records(&self, store: Option<HistoryStore>) {
         let sync = self.transport.record_sync();
-        let fetch = async |server: Peer| fetch_records(&server, sync.due()).await;
-        let sources = [Role::Ledger, Role::Relay].map(|role| self.transport.peers(role)).concat();
-        if sources.is_empty() {
-            return;
+        let take = |later: Vec<SignedRecord>| async move {
+            if !later.is_empty() {
+                let _fetched_again_each_second = sync.offers.ask(later).await;
+            }
+        };
+        let roster = self.transport.roster();
+        let mut lacking = roster.with_role(Role::Ledger).count() / 2 + 1;
+        let mut answers = FuturesUnordered::new();
+        for role in [Role::Ledger, Role::Relay] {
+            for server in self.transport.peers(role) {
+                answers.push(async move {
+                    (role, timeout(LEDGER_PATIENCE, fetch_records(&server, sync.due())).await)
+                });
+            }
         }
-        let fetched = select_ok(sources.into_iter().map(|server| Box::pin(fetch(server)))).await;
-        let later = fetched.map(|(later, _)| later).unwrap_or_default();
-        if !later.is_empty() {
-            let _fetched_again_each_second = sync.offers.ask(later).await;
+        while let Some((role, answer)) = answers.next().await {
+            let Ok(Ok(later)) = answer else { continue };
+            take(later).await;
+            lacking -= usize::from(role == Role::Ledger);
+            if lacking == 0 {
+                return;
+            }
+        }
+        if let Some(store) = store
+            && let Ok(Ok(later)) = timeout(STORE_PATIENCE, stored_records(&store, sync.due())).await
+        {
+            take(later).await;
         }
     }
 
     /// A server holds no key until links expire.
     pub async fn keep_keys(&self, host: &Host) -> Infallible {
-        let sync = self.transport.record_sync();
-        let _the_transport_outlives_this = sync
-            .watch()
-            .wait_for(|it| it.as_ref().is_some_and(|it| it.record().links_last_ms.is_some()))
-            .await
-            .map(drop);
+        self.transport.record_sync().until_links_expire().await;
         let disk = host.disk.clone();
         let saved = host.workers.run(Lane::Disk, move || disk.read(KEYS_FILE)).await;
         self.keys.send_replace(saved.ok().flatten().and_then(decode).unwrap_or_default());
         let mut retry = Retry::doubling(Duration::from_millis(100), Duration::from_secs(2));
         loop {
-            let Ok(keys) = self.ask::<Keys>(|node| node.get(Route::LinkKeys.path())).await else {
+            let Ok(given) = self.ask::<Keys>(|node| node.get(Route::LinkKeys.path())).await else {
                 retry.pause().await;
                 continue;
             };
-            retry.reset();
+            let today = self.clock.unix_ms() / Token::DAY_MS;
+            let is_current = given.contains_key(&today) && given.contains_key(&(today + 1));
+            let mut keys = self.keys.borrow().clone();
+            keys.retain(|day, _| day + Token::LONGEST_DAYS >= today);
+            keys.extend(given);
             let bytes = encode(&keys);
             if self.keys.send_replace(keys) != *self.keys.borrow() {
                 let disk = host.disk.clone();
@@ -193,7 +215,14 @@ impl Tokens {
                     tracing::warn!(%error, "cannot save the keys that check links");
                 }
             }
-            sleep(RENEW_EVERY).await;
+            if is_current {
+                retry.reset();
+                sleep(RENEW_EVERY).await;
+            } else {
+                // That node's clock is wrong, and the next one's may be right.
+                self.failures.fetch_add(1, Relaxed);
+                retry.pause().await;
+            }
         }
     }
 }

@@ -121,6 +121,39 @@ fn a_proof_server_learns_of_the_setting_before_it_answers_and_keeps_it_without_t
     prove(&shell, "1001 USDT", &link).fails_with("only the assets that it names");
 }
 
+/// It once took the word of its relay, which was down with it, and went only by records that it had saved.
+#[test]
+fn a_proof_server_that_can_save_no_record_learns_of_the_setting_from_the_store() {
+    let shell = Shell::with_cluster(SMALL);
+    for name in ["prover-1", "relay-1"] {
+        std::fs::rename(shell.path(&format!("c/{name}")), shell.path(name)).unwrap();
+        let file = format!("{name}/node.toml");
+        shell.write(&file, shell.read(&file).replace("\"store\"", "\"c/store\""));
+    }
+    let start = |name: &str| shell.start(&format!("node {name}"));
+    let others = ["c/ledger-1", "c/ledger-2", "c/ledger-3", "c/auditor-1"].map(start);
+    let site = ["relay-1", "prover-1"].map(start);
+    let old = printed(&shell, "link -c c 1001 BTC");
+    eventually("it proves", || prove(&shell, "1001 BTC", &old).code == Some(0));
+    drop(site);
+
+    shell.run("links -c c --last 1hour").succeeds();
+    let mut search = std::process::Command::new("grep");
+    search.args(["-rqa", "links_last_ms"]);
+    search.arg(shell.path("c/store/forever"));
+    eventually("the store has the record", || search.status().unwrap().success());
+    drop(others);
+    let records = shell.list("prover-1").into_iter().filter(|it| it.starts_with("control-"));
+    let in_the_way = format!("prover-1/control-{}.json/folder", records.count());
+    std::fs::create_dir_all(shell.path(&in_the_way)).unwrap();
+    let _site = ["relay-1", "prover-1"].map(start);
+    eventually("it refuses", || {
+        let ran = prove(&shell, "1001 BTC", &old);
+        assert_eq!(ran.code, Some(1), "{ran:?}");
+        ran.stderr.contains("no token")
+    });
+}
+
 fn start_service(shell: &Shell, flags: &str) -> (Running, String) {
     let line = format!("link-service -c c/issuer --listen 127.0.0.1:0 --json {flags}");
     let service = shell.start(&line);

@@ -57,6 +57,7 @@ const MOMENTS_KEPT: usize = 256;
 
 pub struct Past {
     pub served: Served,
+    pub history: History,
     workers: Arc<dyn Workers>,
     policy: RecentPolicy,
     reader: Reader,
@@ -101,7 +102,8 @@ impl Past {
         Arc::new(Self {
             served: Served::new(host),
             workers: host.workers.clone(),
-            policy: RecentPolicy::of(history),
+            policy: RecentPolicy::of(history.clone()),
+            history,
             reader,
             feed,
             trust,

@@ -84,6 +84,7 @@ pub struct Switches {
     /// As on a relay whose ledger nodes are down.
     pub has_no_pieces: AtomicBool,
     pub has_no_handovers: AtomicBool,
+    pub days_slow: AtomicU64,
     /// No stream of deltas begins before this batch.
     pub streams_from: AtomicU64,
 }
@@ -145,6 +146,7 @@ impl Ledger {
             let query = request.uri().query().and_then(|it| it.strip_prefix("from="));
             let from = query.and_then(|it| it.split_once("&slices=")?.0.parse::<u64>().ok());
             let is_too_old = from.is_some_and(|from| from < watched.streams_from.load(SeqCst));
+            let days_slow = watched.days_slow.load(SeqCst);
             async move {
                 match request.uri().path() {
                     _ if is_too_old => Err(Refusal::unavailable("old deltas come slowly")),
@@ -161,7 +163,7 @@ impl Ledger {
                         Ok(reply::bytes(mandate.encode()))
                     }
                     "/v1/link-keys" if !is_down => {
-                        let today = SystemClock.unix_ms() / Token::DAY_MS;
+                        let today = SystemClock.unix_ms() / Token::DAY_MS - days_slow;
                         let keys = (today - 1..=today + 1)
                             .map(|day| (day, DayKey::of(&SECRET, &LEDGER, day)));
                         Ok(reply::json(&BTreeMap::from_iter(keys)))

@@ -100,6 +100,19 @@ async fn every_route_that_takes_tags_demands_a_current_token_for_just_those() {
     assert_eq!(call.bytes(0).await.unwrap_err().status().unwrap(), 401);
 }
 
+/// It once kept whatever the first ledger node gave, for an hour.
+#[tokio::test]
+async fn keys_from_a_ledger_node_whose_clock_is_slow_are_asked_for_again() {
+    let ledger = Ledger::start().await;
+    let Running { raw, transport, .. } = Running::start(&ledger, patient()).await;
+    ledger.switches.days_slow.store(10, SeqCst);
+    expiring(&ledger, &transport, Some(HOUR_MS));
+    let ask = || status(&raw, "/v1/proofs", &[1], Some(token(1, SystemClock.unix_ms())));
+    assert_eq!(ask().await, 503);
+    ledger.switches.days_slow.store(0, SeqCst);
+    eventually(async || (ask().await == 200).then_some(())).await;
+}
+
 #[tokio::test]
 async fn a_server_that_has_no_key_proves_nothing() {
     let ledger = Ledger::start().await;
