@@ -20,12 +20,23 @@ function bundleScript(): string {
   return `\n${outputFiles.map(({ text }) => text).join("")}`;
 }
 
+/**
+ * It keeps the compressed page within two round trips of TCP's slow start. The bundler drops most comments already,
+ * and these are the rest.
+ */
+function tightened(code: string): string {
+  return code
+    .replace(/^ *\/\*\*.*\*\/\n/gm, "")
+    .replaceAll("/* @__PURE__ */ ", "")
+    .replace(/^(?: {2})+/gm, (indent) => "\t".repeat(indent.length / 2));
+}
+
 function hashSource(text: string): string {
   return `'sha256-${createHash("sha256").update(text).digest("base64")}'`;
 }
 
-const script = bundleScript();
-const style = `\n${readFileSync("src/page/page.css", "utf8")}`;
+const script = tightened(bundleScript());
+const style = tightened(`\n${readFileSync("src/page/page.css", "utf8")}`);
 const policy = [
   "default-src 'none'",
   `script-src ${hashSource(script)}`,
