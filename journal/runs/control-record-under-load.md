@@ -7,8 +7,16 @@ These ran as real processes on loopback, from a debug build, on a machine with s
 `bench/cluster/changes.py` puts every node's folder out of the operator's reach, and closes a batch each half second. It adds a relay with the leader killed, a proof server, an auditor with a relay killed, and a ledger node.
 It revokes an auditor, removes the leader and moves the next, and changes the signing key, the servers' certificates, and the authority with every certificate.
 
-In four runs no file was copied, every batch was saved, and a receipt with the right balance followed each job. Three had 8 to 11 late roots of about 120.
-**In the first, roots stopped for 51 s while the leader was moved.** The load average was then 344, its logs were not kept, and the cause is not known.
+In ten runs no file was copied, every batch was saved, and a receipt with the right balance followed each job. The last nine ran three at a time. A root is late if it takes over half a second.
+
+| Runs | Rows in a batch | Late roots | Seen |
+|---|---|---|---|
+| 1 | 500 | 170 of 275 | Roots stopped for 51 s while the leader was moved. The load average was 344, and the logs were not kept, so the cause is not known. |
+| 2 to 4 | 200 | 8 to 11 of about 120 | |
+| 5 to 7 | 500 | 0 of about 117 | |
+| 8 to 10 | 500 | 113 to 116 of about 214 | All three clusters stalled together for about 9 s while the leader was removed, and ledger nodes logged a slow disk. |
+
+So the jobs need make no root late, but that none does has yet to be shown on a quiet machine.
 
 ## Upgrades
 
