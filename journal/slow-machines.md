@@ -128,6 +128,9 @@ That took a cosigned proof from 7,631 ms at the median and 9,880 at worst, to 44
 | One stream trickled for 15 s, and could move only between batches | It may give up under half of its share, once for a batch |
 | A relay that goes home reads a large batch twice | Only auditors overlap their streams for those |
 
+With `AUDITORS=4 LINK_MBIT_S=1300`, auditors need four fifths of each link. A cosigned proof then took 5,005 ms at the median and 7,397 at worst before these four changes, and 2,095 and 5,898 after, again in one run of each.
+**So auditors still fall behind on links that are so full.** I did not find how much of that is bytes sent twice, and how much TCP's losses.
+
 ## What stands in the way, in order
 
 1. **The test of slow machines has not been run whole.** The rig has not run a slow proof server or auditor, a slow disk under any node but the leader, or 100 auditors, whose figures above are arithmetic.
