@@ -1,5 +1,5 @@
 //! Asks the store only once for what every key range of a batch needs: manifests, with the absence
-//! of those that are not made yet, and the objects of batches that no block has.
+//! of those that are not made yet, each part's index, and the objects of batches that no block has.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,6 +19,8 @@ const GENERATION_BYTES: usize = 32 << 20;
 const BYTES_PER_QUESTION: usize = 256;
 /// A bucket gives this much about as soon as one byte, and a page of every layer still fits in memory.
 const PAGE_BYTES: u64 = 256 << 10;
+/// A part begins with its index, which is at most 24 KiB.
+const INDEX_BYTES: u64 = 32 << 10;
 
 type Question = (String, Option<Range<u64>>);
 type Answer = Arc<OnceCell<Option<Bytes>>>;
@@ -92,13 +94,14 @@ impl Remembered {
         &self,
         name: &str,
         range: Range<u64>,
+        page_bytes: u64,
     ) -> Result<Option<Bytes>, StoreError> {
-        let pages = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);
+        let pages = range.start / page_bytes..range.end.div_ceil(page_bytes);
         let cut = |page: u64| {
-            let start = page * PAGE_BYTES;
+            let start = page * page_bytes;
             let range = range.clone();
             async move {
-                let found = self.recall(name, Some(start..start + PAGE_BYTES)).await?;
+                let found = self.recall(name, Some(start..start + page_bytes)).await?;
                 Ok::<_, StoreError>(found.map(|bytes| {
                     let place = |at: u64| bytes.len().min(at.saturating_sub(start) as usize);
                     bytes.slice(place(range.start)..place(range.end))
@@ -131,7 +134,11 @@ impl Objects for Remembered {
         let is_short = (1..=PAGE_BYTES).contains(&range.end.saturating_sub(range.start));
         match Name::parse(name) {
             Some(Name::Part(..) | Name::Batch(_)) if self.reads_ahead && is_short => {
-                self.cut_from_pages(name, range).await
+                self.cut_from_pages(name, range, PAGE_BYTES).await
+            }
+            // A portfolio has fifty cells in each part of a small block.
+            Some(Name::Part(..)) if is_short && range.end <= INDEX_BYTES => {
+                self.cut_from_pages(name, range, INDEX_BYTES).await
             }
             parsed if is_for_every_range(parsed) => self.recall(name, Some(range)).await,
             _ => self.objects.read_range(name, range).await,

@@ -112,3 +112,20 @@ async fn a_proof_of_most_cells_reads_each_small_object_about_once() {
     // A snapshot, two blocks and 22 batches.
     assert!(memory.requests() - before <= 25, "{}", memory.requests() - before);
 }
+
+/// Each cell once read its own share of every part's index, which was half of a portfolio's requests.
+#[tokio::test]
+async fn cells_that_lie_far_apart_share_a_parts_index() {
+    const CELLS: u64 = 8;
+    let ledger = Ledger::new(4, 5, 6000, BatchNumber::GENESIS, BatchNumber::GENESIS);
+    let memory = MemoryStore::new(0);
+    let store = ledger.open(memory.objects()).with_parts_of(1 << 20);
+    ledger.upload(&store).await;
+    let model = &ledger.batches[&ledger.last()].1;
+    let batch = store.past_batch(ledger.run, ledger.header(ledger.last())).await.unwrap();
+    let before = memory.requests();
+    for path in model.entries.keys().rev().step_by(200).take(CELLS as usize) {
+        assert_eq!(batch.prove(&[*path]).await.unwrap()[0].walk, model.walk(path));
+    }
+    assert_eq!(memory.requests() - before, 1 + CELLS);
+}

@@ -10,9 +10,10 @@ use crate::ledger::{BOUND, Ledger};
 
 #[tokio::test(start_paused = true)]
 async fn a_proof_of_several_entries_takes_four_round_trips_whether_or_not_its_batch_is_packed() {
-    let ledger = Ledger::around_the_bound(1, 2, 40);
+    // A smaller snapshot would all come with its index.
+    let ledger = Ledger::around_the_bound(1, 2, 2500);
     let memory = MemoryStore::new(0);
-    let store = ledger.open(memory.objects());
+    let store = ledger.open(memory.objects()).with_parts_of(1 << 20);
     ledger.write_everything(&store).await;
     memory.set_store_faults(Faults { delay: Duration::from_secs(1), ..Faults::default() });
     let tags = Vec::from_iter((0..8).map(|byte| Tag([byte; 32])));
