@@ -79,6 +79,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One look at the anchor for a round of freshness](one-look-for-a-round.md)
 - [Key ranges, joint proofs, and every interface](key-ranges.md)
 - [Proofs a second](proof-speed.md)
+- [The Python and TypeScript auditors on many cores](auditors-on-many-cores.md)
 - [A feed server's deltas are a cache](delta-cache.md)
 - [The user's page](user-page.md)
 - [Users ask about a time](users-ask-about-a-time.md)

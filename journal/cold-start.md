@@ -45,6 +45,19 @@ When a paused anchor came back, 42 batches were published at once, and 59 proofs
 More spare roots for good would take 1.7 GB at full size, and could cost the tree a level. So a server keeps up to 48 more only while it has published over 16 batches in the last 3 s. Where batches may be larger it keeps fewer.
 That memory is outside the budget, in the quarter that is left for work under way.
 
+## Measured
+
+`bench/cluster/audit.sh` with its step `power`, on a quiet EPYC of 32 cores: two servers of 8 cores, 10 million entries, and the usual 50,000 changes a batch. Three runs of each, in turn. Times are ms.
+
+| | `f48cf11d` | Reading first |
+|---|---|---|
+| Both servers ready | 1,901, 1,904, 1,640 | 1,459, 1,452, 1,198 |
+| Of one's start: the caches, with that read | 812, 771, 715 | 1,087, 1,118, 973 |
+| Replay and catching up | 848, 895, 743 | 155, 82, 59 |
+
+That is a thirtieth of the full size, where the old way had little to lose. The burst was tested only on a paused clock.
+
 ## Next, in order
 
-1. A server that has been down for long enough to fall a cycle behind, or that has no caches, hashes every record as before.
+1. Repeat the power cut and the anchor's pause at full size, on separate machines.
+2. A server that has no caches hashes every record, as before.

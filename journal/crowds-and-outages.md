@@ -82,7 +82,7 @@ So `cosigned=true` goes back to the newest cosigned root. It skips its wait once
 
 - **Such an answer is always `stale`,** even one batch back. Otherwise a fresh answer could be older than one that the same server gave before, which is promised never to happen.
 - **The page asks that way at once,** with a wait of 800 ms, since it is the crowd. `prove` and the library keep their 5 s, and then fall back.
-- **Past 100 roots there is no fallback.** A crowd at a root that needs rebuilding would only be refused.
+- **Past 100 roots the only fallback is a served pin.** A crowd at a root that needs rebuilding would only be refused.
 - Cosignatures are not trimmed, and no parameter asks for that yet.
 
 With the ledger silent, `catch_up=true` waited out a failing round each time. It now waits 20 ms. My first idea was to skip the wait whenever the server is out of touch. But that also covers a server that is only behind, which is worth waiting for. And with no wait at all, the first request after an outage would be stale for no reason.
@@ -127,7 +127,7 @@ At 20,000 a second, with the anchor in a folder, a proof took 3.5 / 7.5 and 3.4 
 
 ## Next, in order
 
-1. A start after a power cut of both servers, which [took 37 and 58 s](where-the-time-goes-3f7db251.md). Replay reads cold segments at random while 14 GB are read in order, and each slows the other. Answering `stale` meanwhile would break the promise that a server catches up first.
-2. Run a served pin, a lost site and one server flat out at full size on separate machines.
-3. Let a check fall back to a served pin once no cosigned root is among the latest 100.
-4. The Python and TypeScript auditors' speed.
+[The start after a power cut](cold-start.md), [the fallback to a served pin](served-pins.md#falling-back-and-backing-off) and [the other auditors' cores](auditors-on-many-cores.md) have since been built.
+
+1. Run a lost site and one server flat out at full size on separate machines.
+2. A proof's median there is 18 to 26 ms, against 15. Nearly all of it is the round of freshness.

@@ -50,6 +50,22 @@ The first five were not timed apart. With the middle four, an example that [`ful
 
 That leaves out the policy, the search and the time to move 19 MB twice.
 
+## A portfolio
+
+At 300 million entries, with an erasure-coded MinIO, `prove --all` of 200 assets took 13, 18 and 29 s at batches 100, 300 and 700. One asset took 0.7 s.
+The time grew with the layers: 3, 6 and 12, at two requests for each cell and layer. So the last made about 4,800 requests, at 165 a second, which is [about what such a MinIO gives](pacing.md).
+
+| Change | What it saves, by arithmetic |
+|---|---|
+| A part's whole index is read once | 4,800 requests become 2,600 there. Nothing in a large block, where each cell has a part of its own |
+| Twelve cells at a time, and not three | Three quarters of the waits, on a store that has room for that |
+| Only each entry's last version is decoded | 21 of 22 amounts, in a large block |
+
+Together, the last two answered [3.4 times as many checks](served-pins.md#a-crowd-at-a-batch-that-is-not-served) in a short crowd on a small ledger. **None was timed by itself, or at full size.** The example `full_day` now prints a portfolio's CPU time and requests, and has not been run since.
+`past.entries_per_s` keeps a lasting crowd from using that width: after five seconds' worth, each line rebuilds 3 million entries a second.
+
+A second and tens of requests stay [out of reach](crowds-and-outages.md#requests-to-the-store). `--all` proves 192 absences, each of which needs its whole cell.
+
 ## What is still slow
 
 - **Offline, the same command took 35 round trips.** Eighteen found the store's last batch, and four the policy. Both grow with the logarithm of the age.

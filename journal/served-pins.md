@@ -57,8 +57,38 @@ One run of `bench/cluster/audit.sh`, on a quiet AMD EPYC of 32 cores, with TLS a
 **The later steps failed.** As the page makes them, 17,683 of 75,000 checks failed, and in the step for a cold copy 73,330. `pin --serve` then said that neither server had room, and that neither had a copy.
 So the shared disk had filled and both had removed theirs, as they should, and I take that for the cause. The usual load lost no proof, but its p99 rose to 365 and two roots were late.
 
+## At full size the disk is the limit
+
+[On separate machines](where-the-time-goes-57a9a0c1.md#b-a-served-pin) two servers answered 4,402 of 5,000 checks a second. That run blamed stolen cores, but its own figures point at the disks.
+Each of 16 threads had eight reads under way, and the disks gave 15,900 and 10,400 a second, at 6 a check.
+
+A check's eight tags lie in eight places, and a twig spans 1.5 pages. With a third of the copy cached, that makes 6.2 reads. So 5,000 checks need about 15,000 reads a second of each server, or more page cache. These are by arithmetic:
+
+| Option | Reads a check | Why not |
+|---|--:|---|
+| Twigs of half the size | About 6 | Fewer span two pages, but the file grows by a ninth |
+| Amounts of variable length | 5.5 | Offsets would no longer follow from the counts |
+| Each server caches half of the slices, and asks the other for the rest | 3.3 | A second hop for every check. It is the one to build if memory cannot be added |
+
+A profile with a cold copy gave a check 0.47 ms on the event loops, mostly its handshake, and 0.41 ms to read and prove. A check's twigs are now asked for together and hashed together.
+**That gained nothing that shows.** With 10 million entries and the copy evicted twice a second, both builds answered all of 5,000 checks a second in three runs, at a median of 5 ms. A server took 2.80, 2.90 and 2.81 cores before, and 2.79, 3.17 and 2.69 after.
+
+## Falling back, and backing off
+
+With no cosigned root in memory, `cosigned=true` answers under the latest served pin that has its cosignatures, as `stale`. A slice that the store does not give soundly is tried after pauses that double up to five minutes, or at once when `pin --serve` asks.
+
+## A crowd at a batch that is not served
+
+In the same runs, 25,000 checks came in 5 s at a plain pin, and the generator asked again after each refusal.
+
+| | `f48cf11d` | With [wider rebuilds](reading-the-past.md#a-portfolio) |
+|---|---|---|
+| Checks answered | 898, 902, 844 | 3,132, 2,926, 3,107 |
+| A newest proof beside them, p50/p99 in ms | 34/162, 39/218, 69/305 | **81/225, 118/519, 59/220** |
+
+Alone such a proof takes 3. Every core was busy in both, though rebuilding has only four threads of low priority. So I take the cause to be the handshakes of those who ask again.
+
 ## Next, in order
 
-1. Run 300 million entries on separate machines, with the page, a cold disk and a restart. None of those is measured.
-2. Back off further when the store keeps giving a wrong slice. It is now read again every 2 s.
-3. A crowd at a batch that is not served still takes every core that is free, and slows the newest proofs.
+1. Keep such a crowd from slowing the newest proofs.
+2. Run 300 million entries on separate machines with the page, and with room on their disks.

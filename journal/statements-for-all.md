@@ -39,11 +39,25 @@ Forty million files are too many for one folder of ext4, so each million after t
 | With the copy, on the same | The same | 2,000,000, to `wc` | Stopped unfinished after 170 s, setting up included. The aim allows 180 for the command alone. The machine averaged 9 busy cores |
 | With the copy, a debug build on 4 busy cores | 60,000 entries, 10 such batches | 8,000, to `wc` | 6 s, and 11 CPU seconds: 1.4 ms and 25 KB each |
 
-So the CPU for a statement of few lines is within the 2.9 ms, but most cores were idle. My guess is standard output, where each statement holds one lock while a pipe takes it. That was not profiled.
+So the CPU for a statement of few lines is within the 2.9 ms, but most cores were idle. My guess is standard output, where each statement holds one lock while a pipe takes it. That was not profiled then.
 
 A month at the full load has 6,500 lines for each account, which leaves under 0.4 µs for each, and needs 2 TB of scratch. Nothing of that size was run.
 
+## The lock
+
+The guess was right. The lock was fair, so it was handed to a thread that was asleep, and stood idle until that one had a core. On a busy machine, 16 threads did the work of one: 70,000 statements took 126 s and 125 CPU seconds.
+One thread now prints all lines from a queue of 256.
+
+With 1.5 million entries and 20 batches, on a quiet EPYC of 32 cores, three runs of each in turn gave the same 5.4 GB for 200,000 accounts. The times include the copy.
+
+| | Seconds | CPU seconds |
+|---|---|---|
+| `f48cf11d` | 19, 24, 22 | 196, 210, 188 |
+| One thread prints, and [twigs are hashed together](served-pins.md#at-full-size-the-disk-is-the-limit) | **7, 8, 7** | 197, 214, 194 |
+
+That is 25,000 a second or more, and the hour needs 11,100. But these statements have few lines, and the copy was all in memory.
+
 ## Next, in order
 
-1. Profile `--out -` on 32 cores, and time a folder beside it.
-2. Time all 40 million accounts.
+1. Time all 40 million accounts, and a folder beside `--out -`.
+2. A statement makes about 24 reads of the copy, one at a time. If memory cannot cache it, the hour needs 270,000 a second.
