@@ -121,7 +121,7 @@ async fn prove_at(
     batch: BatchNumber,
     admitted: &mut Admitted<'_>,
 ) -> Result<Answered, Refusal> {
-    let Admitted { request: ProofRequest { tags, .. }, under_way, large, .. } = admitted;
+    let Admitted { request: ProofRequest { tags, .. }, under_way, large, arrived, .. } = admitted;
     let recent = async {
         let recent = match prover.reader.pin(batch) {
             Ok(recent) => recent,
@@ -139,16 +139,30 @@ async fn prove_at(
     }
     // It may take long, so it gives up its places among the recent ones.
     *under_way = None;
+    let answered = Box::pin(prove_past(prover, batch, tags, large.as_mut())).await;
+    if answered.as_ref().is_err_and(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE) {
+        *large = None;
+        Box::pin(prover.past.before_refusing(*arrived)).await;
+    }
+    answered
+}
+
+async fn prove_past(
+    prover: &Prover,
+    batch: BatchNumber,
+    tags: &[Tag],
+    large: Option<&mut OwnedPass>,
+) -> Result<Answered, Refusal> {
     if let Some(pass) = large {
         let is_served = prover.past.served.pin(batch).is_some();
         let past = &prover.large_past_requests;
         pass.move_to(if is_served { &prover.large_served_requests } else { past })?;
     }
-    let signed = Box::pin(prover.past_header(batch)).await?;
-    let served = Box::pin(prover.past.served.prove(batch, tags)).await?;
+    let signed = prover.past_header(batch).await?;
+    let served = prover.past.served.prove(batch, tags).await?;
     let answer = match served {
         Some(answer) => answer,
-        None => Box::pin(prover.past.prove(signed.header, tags.clone())).await?,
+        None => prover.past.prove(signed.header, tags.to_vec()).await?,
     };
     Ok(Answered { answer, signed, age: Age::Past })
 }

@@ -27,6 +27,13 @@ impl Allowance {
         }
     }
 
+    /// Spends one, if that needs no wait.
+    pub fn try_spend(&self) -> bool {
+        let is_free = self.paid_at.lock().duration_since(Instant::now()) < BURST;
+        self.spend(is_free.into());
+        is_free
+    }
+
     pub fn spend(&self, amount: u64) {
         let mut paid_at = self.paid_at.lock();
         *paid_at = Instant::now().max(*paid_at) + Duration::from_secs(amount) / self.per_s.get();
@@ -40,6 +47,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_burst_goes_at_once_and_the_rest_at_the_rate_however_long_it_was_idle() {
         let allowance = Allowance::new(NonZero::new(100).unwrap());
+        assert_eq!((0..1000).filter(|_| allowance.try_spend()).count(), 500);
         for _ in 0..2 {
             sleep(Duration::from_secs(1000)).await;
             let began = Instant::now();

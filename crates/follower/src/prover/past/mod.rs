@@ -17,6 +17,7 @@ mod rebuilds;
 mod served;
 mod snapshots;
 
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,8 +29,9 @@ use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 use rootbook_replica::Reader;
 use rootbook_rpc::Refusal;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use self::allowance::Allowance;
 pub use self::changes::Listed;
 pub use self::cosigned::Cosigned;
 use self::lately::Lately;
@@ -54,6 +56,9 @@ const SLICES_AT_ONCE: usize = 64;
 const COSIGNED_BATCHES_KEPT: usize = 256;
 /// A crowd asks about the same few, such as midnights.
 const MOMENTS_KEPT: usize = 256;
+/// More than so many are a crowd, each of whom is refused only this long after it came.
+const QUICK_REFUSALS_PER_S: NonZero<u32> = NonZero::new(50).unwrap();
+const SLOW_REFUSAL: Duration = Duration::from_secs(1);
 
 pub struct Past {
     pub served: Served,
@@ -74,6 +79,7 @@ pub struct Past {
     list_turns: Arc<Semaphore>,
     /// Where a batch has no cell hashes, a whole slice stands in for a cell.
     large_cells: Semaphore,
+    quick_refusals: Allowance,
     complained: Mutex<Option<Instant>>,
     /// The last header before the window that was traced from an accepted one.
     ancestor: Mutex<Option<Header>>,
@@ -126,6 +132,7 @@ impl Past {
             turns: Arc::new(Semaphore::new(turns)),
             list_turns: Arc::new(Semaphore::new(turns.isqrt())),
             large_cells: Semaphore::new(1),
+            quick_refusals: Allowance::new(QUICK_REFUSALS_PER_S),
             complained: Mutex::default(),
             ancestor: Mutex::default(),
             headers: Lately::new(HEADERS_KEPT),
@@ -169,6 +176,14 @@ impl Past {
             drive(self.workers.clone(), Lane::History, step).await
         };
         timeout(self.patience(), work).await.map_err(|_| late())?
+    }
+
+    /// Whoever is refused asks again at once, and a crowd's handshakes would then take the cores from the
+    /// newest proofs. One who waits costs only a connection.
+    pub async fn before_refusing(&self, arrived: Instant) {
+        if !self.quick_refusals.try_spend() {
+            sleep_until(arrived + SLOW_REFUSAL).await;
+        }
     }
 
     fn patience(&self) -> Duration {

@@ -78,3 +78,19 @@ async fn requests_for_the_past_take_no_place_of_a_recent_one_and_end_with_their_
     ledger.store.set_store_faults(Faults::default());
     check(&ledger, &eventually(async || server.fetch(&old).await.ok()).await, [1]);
 }
+
+/// Their retries once took every core, and the newest proofs took twenty times as long.
+#[tokio::test]
+async fn a_crowd_that_keeps_asking_is_refused_slowly() {
+    let (ledger, running, _) =
+        server_of_the_past(Settings { pinned_requests_at_once: 0, ..patient() }).await;
+    let old = request(Some(BatchNumber(5)), [1]);
+    let ask = async |_| {
+        let asked = tokio::time::Instant::now();
+        assert!(matches!(running.server.fetch(&old).await, Err(FetchError::Unavailable(_))));
+        asked.elapsed()
+    };
+    let is_slow = |took: &Duration| *took >= Duration::from_secs(1);
+    eventually(async || join_all((0..100).map(ask)).await.iter().any(is_slow).then_some(())).await;
+    check(&ledger, &running.server.fetch(&request(None, [1])).await.unwrap(), [1]);
+}
