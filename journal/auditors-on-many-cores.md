@@ -19,7 +19,17 @@ Each share first stages a batch, and all commit only once all have passed. Evide
 
 The commands use every core, up to 8. The libraries start nothing unless asked.
 
+## Measured
+
+Three runs of `benchmark.py` and `npm run bench`, each on four cores of a quiet EPYC, with a million entries and no network. Times are ms for 50,000 changes. One core was not timed beside them.
+
+| | Median | Slowest of 15 |
+|---|---|---|
+| Python, blind | 162, 169, 166 | 179, 212, 182 |
+| TypeScript, blind | 141, 171, 140 | 296, 309, 282 |
+| TypeScript, open | 228, 168, 255 | 437, 356, 366 |
+
 ## Next, in order
 
-1. Time both on four quiet cores, with `benchmark.py` and `npm run bench`.
+1. Time Python's open form, and both against a live cluster.
 2. Both hold the tree as objects, at over 400 bytes an entry in Python. So 300 million entries still need key ranges, or the Rust auditor.

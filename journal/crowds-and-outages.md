@@ -122,6 +122,7 @@ The cure for the first is [a quicker write](minios-locks.md). Not waiting is uns
 **Flat out, one server gave 55,000 a second with three cores idle.** That was a closed loop, at 60 / 300 ms a request, through tunnels on which the server resent 1,400 to 9,600 segments a second whenever it sent over 40 MB/s.
 So I take the figure for the network's. Over loopback, with 20 million entries and TLS, 8 cores of a quiet EPYC gave 138,300 and 137,145 a second in two runs of `bench/cluster/proofs.sh`, with every core busy at 58 µs a proof.
 At 20,000 a second, with the anchor in a folder, a proof took 3.5 / 7.5 and 3.4 / 6.3 ms. Nothing was changed for either.
+Three later runs at 10 million entries gave 130,568, 125,963 and 136,219 a second, and 3.6 / 20.7, 3.6 / 9.5 and 3.5 / 8.5 ms.
 
 **At the usual load the median is the round.** With etcd paused a stale proof took 2 ms, and a fresh one 20. Two trips of 2.2 ms, a read of 7 and half of the 7 between looks make 15, before any wait for a round to begin.
 

@@ -88,7 +88,9 @@ In the same runs, 25,000 checks came in 5 s at a plain pin, and the generator as
 
 Alone such a proof takes 3. Every core was busy in both, though rebuilding has only four threads of low priority. So I take the cause to be the handshakes of those who ask again.
 
+So past 50 refusals a second, one about a past batch now leaves a second after its request came. In three later runs, with no older build in turn, a newest proof took **3.8/59, 3.6/17 and 3.6/25**, and 3,151, 2,959 and 2,920 checks were answered.
+The price is that a crowd's refusals are no longer quick. A lone caller's still is.
+
 ## Next, in order
 
-1. Keep such a crowd from slowing the newest proofs.
-2. Run 300 million entries on separate machines with the page, and with room on their disks.
+1. Run 300 million entries on separate machines with the page, and with room on their disks.
