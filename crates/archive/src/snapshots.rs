@@ -138,6 +138,15 @@ impl Snapshot {
         Ok(Made { copies: parts.iter().map(|part| part.copy).collect(), cells })
     }
 
+    /// A keeper node may have written them to a replica of the store.
+    async fn finds_parts_of(&self, made: &Made) -> Result<bool, HistoryError> {
+        let manifest = Manifest { shape: self.shape, copies: made.copies.clone(), top: None };
+        match self.store.check_preambles(self.layer, &manifest).await {
+            Err(failure) if failure.is_of_one_object() => Ok(false),
+            checked => checked.map(|()| true),
+        }
+    }
+
     async fn conclude(&self, Made { copies, cells }: Made) -> Result<(), HistoryError> {
         require(join(&cells).root() == self.front.header().post_root, || what(self.layer))?;
         let top = Some(Top { front: self.front.clone(), cells });
@@ -200,8 +209,8 @@ impl HistoryStore {
                 && made.has_root_of(header, snapshot.cell_depth.min(MAX_DEPTH))
         };
         let made = match dealt.filter(is_whole) {
-            Some(made) => made,
-            None => snapshot.derive_under(Prefix::ROOT, self, run).await?,
+            Some(made) if snapshot.finds_parts_of(&made).await? => made,
+            _ => snapshot.derive_under(Prefix::ROOT, self, run).await?,
         };
         snapshot.conclude(made).await
     }

@@ -44,6 +44,8 @@ enum Manner {
     Wrong,
     /// It has a copy of the store that lacks the newest batch.
     Elsewhere,
+    /// It has a copy of the store with every batch, and with the blocks that a snapshot is made from.
+    Replica,
 }
 
 struct Node {
@@ -80,7 +82,7 @@ impl Owner for Dealing {
         let node = &self.nodes[name.parse::<usize>().unwrap()];
         let work = async || node.helper.work_on(share).await.map_err(|it| it.to_string());
         match node.manner {
-            Manner::Sound | Manner::Elsewhere => work().await,
+            Manner::Sound | Manner::Elsewhere | Manner::Replica => work().await,
             Manner::Away => Err("refused".into()),
             Manner::CutOff => work().await.and(Err("silent".into())),
             Manner::Stuck => pending().await,
@@ -169,6 +171,27 @@ async fn whatever_keeper_nodes_do_the_same_is_made() {
         let mut elsewhere = owner.nodes.iter().filter(|node| node.manner == Elsewhere);
         assert!(elsewhere.all(|node| CHORES.iter().all(|chore| node.shares(chore) == 0.0)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_whose_parts_went_to_a_replica_is_made_again() {
+    let (alone, _) = tended_with(&[]).await;
+    let (memory, mut owner) = filled(&[Manner::Replica]).await;
+    let replica = memory.copy();
+    let (ahead, other) = filled(&[]).await;
+    catch_up(&Host::inline(NoDisk), &Arc::new(other)).await;
+    for (name, bytes) in ahead.contents() {
+        if !replica.contents().contains_key(&name) {
+            _ = replica.objects().create(&name, bytes).await.unwrap();
+        }
+    }
+    let host = Host::inline(NoDisk);
+    let helper = Helper::new(&host, History::new(replica.objects(), LEDGER), NO_SCRUB, 1 << 30);
+    owner.nodes[0] = Node { manner: Manner::Replica, helper, metrics: host.metrics };
+    let owner = Arc::new(owner);
+    catch_up(&Host::inline(NoDisk), &owner).await;
+    assert!(owner.nodes[0].shares("snapshots") > 0.0);
+    assert!(memory.contents() == alone);
 }
 
 #[tokio::test(start_paused = true)]
