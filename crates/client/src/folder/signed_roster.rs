@@ -87,6 +87,17 @@ impl SignedRoster {
         Ok(Self { text: format!("{}\n{line}\n", self.text), ..self.clone() })
     }
 
+    /// This one with the ancestry of `rival` too, to sign the next after. Whoever has either then takes that.
+    #[must_use]
+    pub fn merging(self, rival: &Self) -> Self {
+        let own = BTreeSet::from_iter(self.lineage());
+        let lacked = Vec::from_iter(rival.lineage().filter(|id| !own.contains(id)));
+        if lacked.is_empty() {
+            return self;
+        }
+        Self { text: format!("{}\n{ANCESTORS}{}\n", self.text, lacked.join(" ")), ..self }
+    }
+
     /// Whether a member can learn the retired signing keys of `trust` from this.
     pub fn lists_retired_keys(&self, trust: &Trust) -> bool {
         retired_keys::lines(&self.text).any(|line| retired_keys::verify(line, trust).is_some())

@@ -92,7 +92,12 @@ impl Control {
     ) -> Result<SignedRoster> {
         // The newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
         let authority = self.authority().context("only the authority can sign a roster")?;
-        SignedRoster::sign_with(roster, Some(trust), number, Some(newest), authority.key())
+        let mut before = newest.clone();
+        // An auditor that follows no records may be on the roster of a shut-out that lost to a rival.
+        for shut_out in self.records().shut_outs() {
+            before = before.merging(&SignedRoster::of(&shut_out.record)?);
+        }
+        SignedRoster::sign_with(roster, Some(trust), number, Some(&before), authority.key())
     }
 
     /// As its own folder lists it. Nothing rewrites that once it is removed, so a removal that was cut
