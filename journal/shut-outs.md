@@ -26,6 +26,10 @@ No rule can order the two, since each may be made while the other's arbiter is o
 - Any one ledger node's word that the anchor is away will do, since nothing rests on a majority. The count of nodes, and the note of having read the anchor, are gone.
 - Once the anchor is back, a ledger node claims the number for the latest. If that is taken, the shut-out stays in force, and the next command's record has it, from whichever copy of the folder.
 - Its roster spreads as any other, which is all that auditors of earlier releases need. Servers also offer it to each other, since after a rival no later roster is left to be the sign of it. With no shut-out open, that costs no call.
+- The next record's roster names a lost shut-out's as an ancestor too. Without that, an auditor that follows no records refused every later roster.
+- Ledger nodes put it in the store at once, so a backup has it too, and `restore` takes it from either. At first they stored only the chain, and a restore from an old copy of the folder trusted the stolen key again.
+  It lies among the control records, behind the line `shut-out`, so that it never passes for one of the chain.
+- `restore` also refuses if a stored roster has ended a key and its record is nowhere. That alone would have left an operator with no newer folder to remember every revocation.
 - Its author must be a signer of the newest record too, or a former signer could make one from an old record.
 
 ## What it costs
@@ -33,4 +37,4 @@ No rule can order the two, since each may be made while the other's arbiter is o
 A record may do nothing else that a rival could lose. So a higher demand, `certificates use` and `signing-key retire` wait for the anchor. No batch is signed meanwhile.
 A demand may fall beside a revocation, since too few auditors may be left. If a rival wins, the old demand holds again, and new receipts may wait for `control apply`.
 
-`crates/rootbook/tests/operations/anchor_away.rs` has both orders of the rival, and the case with none.
+`crates/rootbook/tests/operations/anchor_away.rs` has both orders of the rival, the case with none, and the restore.

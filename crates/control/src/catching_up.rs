@@ -9,7 +9,7 @@ use std::io::ErrorKind;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use rootbook_admin::cluster::EXCHANGE;
-use rootbook_admin::store::stored_records;
+use rootbook_admin::store::{stored_records, stored_shut_outs};
 use rootbook_archive::History;
 use rootbook_client::folder::SignedRoster;
 use rootbook_rpc::{CallError, Peer, Role, SignedRecord, StatusCode};
@@ -110,12 +110,21 @@ impl Control {
         self.folder(EXCHANGE).take_records(&later, Role::Exchange)
     }
 
-    /// Takes the later records that a store or a backup has.
+    /// Takes the later records and the shut-outs that a store or a backup has.
     pub async fn take_stored_records(&self, history: &History) -> Result<()> {
         let store = history.unfounded(self.slicing()?);
         let later = timeout(ANCHOR_PATIENCE, stored_records(&store, self.records().due()?)).await;
         let later = later.context("the stored control records were not read in time")??;
-        self.folder(EXCHANGE).take_records(&later, Role::Exchange)
+        self.folder(EXCHANGE).take_records(&later, Role::Exchange)?;
+        let shut_outs = timeout(ANCHOR_PATIENCE, stored_shut_outs(&store)).await;
+        for record in shut_outs.context("the stored shut-outs were not read in time")?? {
+            match self.folder(EXCHANGE).take_shut_out(&record, Role::Exchange) {
+                Err(error) if error.is::<std::io::Error>() => return Err(error),
+                Err(error) => tracing::warn!("a stored shut-out is not taken: {error:#}"),
+                Ok(()) => {}
+            }
+        }
+        Ok(())
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use rootbook_admin::store::{AnchoredRecords, store_records};
+use rootbook_admin::store::{AnchoredRecords, RecordFiler};
 use rootbook_archive::History;
 use rootbook_client::folder::Records;
 use rootbook_rpc::{Refusal, SignedRecord, StatusCode, Transport};
@@ -36,16 +36,17 @@ pub async fn keep(held: Records, anchor: AnchoredRecords, history: History, tran
         }
         Ok(())
     });
+    let filer = RecordFiler::default();
     let storing = whenever_due(&transport, COMPARE_EVERY, "store", || async {
         match sync.newest() {
-            Some(_) => store_records(&history.current().await?.store, &held).await,
+            Some(_) => filer.file(&history.current().await?.store, &held).await,
             None => Ok(()),
         }
     });
     tokio::join!(biased; ordering, anchoring, storing);
 }
 
-/// Runs `job` for each new record, and at least once in each `period`.
+/// Runs `job` for each new record or shut-out, and at least once in each `period`.
 async fn whenever_due<F: Future<Output = Result<()>>>(
     transport: &Transport,
     period: Duration,

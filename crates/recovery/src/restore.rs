@@ -116,6 +116,7 @@ impl Recovery {
         if let Some(Held::Copy(copy)) = restoring.read_backup(self).await? {
             stored_rosters::take_newest(self, &copy.patient()).await?;
         }
+        self.require_record_of(&self.folder(EXCHANGE).signed_roster()?, &[])?;
         let roster = self.roster()?;
         let trust = self.trust()?;
         let survivors = match restoring.backup {

@@ -69,6 +69,7 @@ impl RecordSync {
         self.newest.borrow().clone()
     }
 
+    /// It wakes for a new shut-out too.
     pub fn watch(&self) -> watch::Receiver<Option<SignedRecord>> {
         self.newest.subscribe()
     }
@@ -107,7 +108,8 @@ impl RecordSync {
     }
 
     pub fn show_unordered(&self, records: Vec<SignedRecord>) {
-        *self.unordered.lock() = records;
+        let before = std::mem::replace(&mut *self.unordered.lock(), records.clone());
+        self.newest.send_if_modified(|_| records.iter().any(|it| !before.contains(it)));
     }
 
     /// It was given the record that is due, and has not kept it.

@@ -18,8 +18,8 @@ pub use machines::{
 };
 pub use named::Anchoring;
 pub use opened::{OWNER, Store};
-pub use records::{AnchoredRecords, store_records};
-pub use rootbook_feed::stored_records;
+pub use records::{AnchoredRecords, RecordFiler};
+pub use rootbook_feed::{stored_records, stored_shut_outs};
 pub use section::holder_of;
 pub use section::{Places, StoreSection};
 

@@ -3,14 +3,17 @@
 //! Each has a name beside the anchor that can be taken only once. So of two records with one number, only
 //! one ever joins the chain, whether or not any ledger node runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_archive::{Document, HistoryStore, Name};
 use rootbook_client::folder::Records;
+use rootbook_feed::SHUT_OUT_MARK;
 use rootbook_objects::{Creation, Objects, Patient};
 use rootbook_protocol::{BatchNumber, Digest};
 use rootbook_rpc::SignedRecord;
+use tokio::sync::Mutex;
 
 #[derive(Clone)]
 pub struct AnchoredRecords(pub(super) Arc<dyn Objects>);
@@ -88,20 +91,35 @@ impl AnchoredRecords {
     }
 }
 
-/// Gives the store those that it lacks.
-pub async fn store_records(store: &HistoryStore, held: &Records) -> Result<()> {
-    let stored = store.document_names(Document::Control, None).await?;
-    let numbers = held.numbers()?;
-    // Each has one name, so this spares reading them all.
-    if stored.len() == numbers.len() {
-        return Ok(());
-    }
-    for record in numbers.into_iter().filter_map(|number| held.get(number)) {
-        let bytes = record.encode();
-        let name = Name::Document(Document::Control, BatchNumber::GENESIS, Digest::of(&bytes));
-        if !stored.contains(&name) {
-            store.put_document(Document::Control, BatchNumber::GENESIS, bytes.into()).await?;
+/// Keeps the records and the shut-outs in the store, where a restore finds them once no server is left.
+#[derive(Default)]
+pub struct RecordFiler {
+    /// Of the records that were read before, which spares reading them all each time.
+    names: Mutex<BTreeMap<u64, Name>>,
+}
+
+impl RecordFiler {
+    /// Gives the store those that it lacks.
+    pub async fn file(&self, store: &HistoryStore, held: &Records) -> Result<()> {
+        let stored = store.document_names(Document::Control, None).await?;
+        let put = async |bytes: Vec<u8>| {
+            let name = Name::Document(Document::Control, BatchNumber::GENESIS, Digest::of(&bytes));
+            if !stored.contains(&name) {
+                store.put_document(Document::Control, BatchNumber::GENESIS, bytes.into()).await?;
+            }
+            anyhow::Ok(name)
+        };
+        let mut names = self.names.lock().await;
+        for number in held.numbers()? {
+            if !names.get(&number).is_some_and(|name| stored.contains(name))
+                && let Some(record) = held.get(number)
+            {
+                names.insert(number, put(record.encode()).await?);
+            }
         }
+        for shut_out in held.shut_outs() {
+            put([SHUT_OUT_MARK, &shut_out.record.encode()].concat()).await?;
+        }
+        Ok(())
     }
-    Ok(())
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use rootbook_admin::cluster::{EXCHANGE, ISSUER};
 use rootbook_client::folder::SignedRoster;
 use rootbook_protocol::{Auditor, BatchNumber, PublicKey, Trust};
-use rootbook_rpc::Roster;
+use rootbook_rpc::{Roster, SignedRecord};
 
 use crate::Control;
 use crate::catching_up::Heard;
@@ -93,6 +93,28 @@ impl Control {
             bail!(
                 "{EXCHANGE}/roster.toml admits a key that is revoked, so it is an old copy: put the \
                  newest in its place, or repeat `auditor revoke --name {name} --key {key}`"
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if `edition` has ended a key, and its record is neither here nor among those `at_hand`.
+    pub fn require_record_of(
+        &self,
+        edition: &SignedRoster,
+        at_hand: &[SignedRecord],
+    ) -> Result<()> {
+        let Some(newest) = self.records().newest()? else { return Ok(()) };
+        let has_it = |it: &SignedRecord| SignedRoster::of(it).is_ok_and(|it| it.follows(edition));
+        if at_hand.iter().chain([&newest]).any(has_it) {
+            return Ok(());
+        }
+        let trust = self.trust()?;
+        if let Some(key) = edition.trust().and_then(|it| undone(&it, &trust, &edition.roster)) {
+            bail!(
+                "this folder's control records lack what a later roster says of the key {key}, so \
+                 it is an old copy: use the newest, name a backup that has that record, or first \
+                 make each change of keys since this copy again"
             );
         }
         Ok(())

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_admin::cluster::EXCHANGE;
+use rootbook_admin::store::{stored_records, stored_shut_outs};
 use rootbook_archive::{Document, History, Name};
 use rootbook_client::folder::SignedRoster;
 use rootbook_ledger::STORE;
@@ -50,14 +51,24 @@ pub async fn take_newest(cluster: &Recovery, history: &History) -> Result<()> {
 
 /// Refuses a folder that a restore would refuse, and changes nothing.
 pub async fn require_fit_folder(cluster: &Recovery, backup: Option<&Held>) -> Result<()> {
-    let mut later = Vec::from_iter(later_edition(cluster, &cluster.history()?.patient()).await?);
+    let mut histories = vec![cluster.history()?.patient()];
     if let Some(Held::Copy(copy)) = backup {
-        later.extend(later_edition(cluster, &copy.patient()).await?);
+        histories.push(copy.patient());
+    }
+    let due = cluster.records().due()?;
+    let mut records = cluster.anchored_records()?.patient().from(due).await?;
+    let mut later = Vec::new();
+    for history in &histories {
+        later.extend(later_edition(cluster, history).await?);
+        let store = history.unfounded(cluster.slicing()?);
+        records.extend(stored_records(&store, due).await?);
+        records.extend(stored_shut_outs(&store).await?);
     }
     let edition = match later.into_iter().max_by_key(|it| it.number) {
         Some(later) => later,
         None => cluster.folder(EXCHANGE).signed_roster()?,
     };
+    cluster.require_record_of(&edition, &records)?;
     cluster.require_current_under(&edition, &edition.roster, &cluster.trust()?)
 }
 

@@ -41,16 +41,28 @@ fn an_old_copy_of_the_folder_learns_from_the_store_who_was_shut_out() {
     shell.run("restore -c copy --drill").succeeds();
     assert_eq!(shell.read("copy/exchange/roster.toml"), roster);
 
-    // Here only the backup can tell.
-    for kind in ["rosters", "control"] {
-        for folder in
-            [format!("{kind}/"), format!("forever/{kind}/"), format!("forever/traces-of-{kind}/")]
-        {
-            for name in runtime.block_on(objects.list(&folder, None, 100)).unwrap() {
-                runtime.block_on(objects.remove(&name)).unwrap();
-            }
+    let empty = |folder: &str| {
+        for name in runtime.block_on(objects.list(folder, None, 100)).unwrap() {
+            runtime.block_on(objects.remove(&name)).unwrap();
         }
+    };
+    // The anchor loses the record, so only the store can tell.
+    empty("control/");
+    shell.run("restore -c copy --drill").succeeds();
+
+    // Only the stored roster shows that a record is missing.
+    ["forever/control/", "forever/traces-of-control/"].into_iter().for_each(empty);
+    site.copy("copy", "refused");
+    shell.run("restore -c refused --drill").fails_with("it is an old copy");
+    assert_eq!(shell.read("refused/exchange/roster.toml"), roster);
+    for _ in 0..2 {
+        shell.run("restore -c refused").fails_with("it is an old copy");
     }
+    shell.run("restore -c c --drill").succeeds();
+    shell.run("restore -c copy backup --drill").succeeds();
+
+    // Here only the backup can tell.
+    ["rosters/", "forever/rosters/", "forever/traces-of-rosters/"].into_iter().for_each(empty);
     shell.run("restore -c copy backup").succeeds();
     assert_eq!(shell.read("copy/trust.json"), shell.read("c/trust.json"));
     assert!(!has_desk("copy"));

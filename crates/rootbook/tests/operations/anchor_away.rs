@@ -1,8 +1,10 @@
 //! A key is shut out while the anchor is away, and no rival record lets it in again.
 
+use std::fs;
+
 use rootbook_admin::Cluster;
 use rootbook_client::folder::member::Folder;
-use rootbook_objects::EtcdCluster;
+use rootbook_objects::{EtcdCluster, S3Server};
 use rootbook_rpc::{DESK, Route, StatusCode};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
@@ -138,4 +140,59 @@ fn a_revocation_that_only_the_anchor_has_outlasts_a_rival_that_the_nodes_took() 
     wait_until_desk_is_refused(&site);
     (0..3).for_each(|member| etcd.start_member(member));
     assert_both_hold(&site, "c");
+}
+
+/// It once signed and published the old trust file, since the store had only the chain.
+#[test]
+fn a_restore_from_an_old_copy_keeps_out_the_keys_that_only_the_store_knows_of() {
+    let (mut etcd, server) = (EtcdCluster::start(), S3Server::start());
+    let mut shell = Shell::new();
+    shell.set_variables(server.variables());
+    let places = format!("--store {} --anchor {}", server.location("main"), etcd.location("books"));
+    let init = format!("init c --genesis books.csv {FLAGS} {places} --base-port {}", own_ports());
+    shell.run(&init).succeeds();
+    let site = running_out_of_reach(shell);
+    let shell = &site.shell;
+    site.pay(1);
+    site.wait_until_stored();
+    site.copy_cluster("old");
+    let objects = server.location("main").objects(&server.access()).unwrap();
+    let runtime = Runtime::new().unwrap();
+    (0..3).for_each(|member| etcd.kill_member(member));
+    shell.run(&format!("{REVOKE} -c c")).succeeds();
+    shell.run("desk remove -c c --stolen").succeeds();
+    eventually("the store has the first record and both shut-outs", || {
+        runtime.block_on(objects.list("forever/control/", None, 100)).unwrap().len() == 3
+    });
+    site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    (0..3).for_each(|member| etcd.start_member(member));
+
+    assert_ne!(shell.read("old/trust.json"), shell.read("c/trust.json"));
+    shell.run("restore -c old --drill").succeeds();
+    shell.run("restore -c old").succeeds();
+    assert_eq!(shell.read("old/trust.json"), shell.read("c/trust.json"));
+    let newest = Folder::at(shell.path("old/exchange")).records().newest().unwrap().unwrap();
+    assert!(newest.record().trust.auditors[2].is_withdrawn());
+    assert!(["auditor-3", DESK].iter().all(|name| newest.roster().named(name).is_none()));
+}
+
+/// It once refused every later roster, since none was derived from the shut-out's.
+#[test]
+fn an_auditor_with_no_records_takes_the_next_roster_after_a_rival() {
+    let (mut etcd, site) = running();
+    site.stop("auditor-2", Signal::KILL);
+    fs::remove_file(site.shell.path("machines/auditor-2/control-0.json")).unwrap();
+    site.start("auditor-2");
+    let roster = |name| machine(&site, name).signed_roster().unwrap();
+    (0..3).for_each(|member| etcd.kill_member(member));
+    site.shell.run(&format!("{REVOKE} -c c")).succeeds();
+    wait_until_revoked(&site, &SERVERS);
+    eventually("it has the shut-out's", || roster("auditor-2").text == roster("relay-1").text);
+    SERVERS.iter().for_each(|name| _ = site.stop(name, Signal::KILL));
+    (0..3).for_each(|member| etcd.start_member(member));
+    site.shell.run("desk remove -c old").succeeds();
+    SERVERS.iter().for_each(|name| site.start(name));
+    assert_both_hold(&site, "old");
+    eventually("it has the newest", || roster("auditor-2").text == roster("relay-1").text);
+    assert_eq!(machine(&site, "auditor-2").records().due().unwrap(), 0);
 }
