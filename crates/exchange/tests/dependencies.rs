@@ -14,6 +14,6 @@ fn the_library_depends_on_no_server() {
     let own = tree.lines().filter_map(|line| line.strip_prefix("rootbook-")?.split(' ').next());
     assert_eq!(
         BTreeSet::from_iter(own),
-        ["books", "client", "exchange", "hash", "io", "protocol", "rpc", "submit"].into()
+        ["books", "client", "exchange", "hash", "io", "protocol", "rpc", "signer", "submit"].into()
     );
 }

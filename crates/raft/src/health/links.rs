@@ -61,6 +61,13 @@ impl Link {
         }
     }
 
+    pub(super) fn connected(&mut self) {
+        self.silence = Duration::ZERO;
+        self.last_outage = Instant::now();
+        // The node may have come back by another route, or in another place.
+        self.distance = LeastTime::keeping(DISTANCE_PINGS);
+    }
+
     pub(super) fn round_trip(&self) -> Duration {
         self.round_trips.so_far().unwrap_or_default()
     }

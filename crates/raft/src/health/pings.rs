@@ -78,7 +78,7 @@ async fn ping(node: &Node, id: u64, peer: &Peer) -> io::Result<Infallible> {
     let connection = connection.map_err(io::Error::other)?;
     let (reader, mut writer) = tokio::io::split(connection);
     let unanswered = Mutex::new(VecDeque::new());
-    links.update(id, |link| (link.silence, link.last_outage) = (Duration::ZERO, Instant::now()));
+    links.update(id, Link::connected);
 
     let send = async {
         let mut ticks = interval(settings.heartbeat());
