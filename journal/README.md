@@ -60,7 +60,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Hashing at the processor's limit](hashing.md)
 - [Rehashing](rehashing.md)
 - [Restarting from a cache](restart-cache.md)
-- [A start after a power cut](cold-start.md)
+- [A start after a power cut](reading-before-replay.md)
 - [Folding without freeing, and auditors short of memory](folding.md)
 - [Compaction on its own threads, and what auditors spend](compaction-threads.md)
 - [Large batches without a coarse tree](outlines.md)

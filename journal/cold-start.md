@@ -1,63 +1,66 @@
-# A start after a power cut
+# One rule for a cold start
 
 ## The problem
 
-At 300 million entries under the usual load, two proof servers that had lost power [answered after 37 and 58 s](where-the-time-goes-3f7db251.md#b-outages), and the target is 15.
-In a later run one server's caches took 5.1 s, their tables 0.4, and catching up 38.8.
+A ledger whose disks were put back looks, from inside, like one that was restarted. 0.3.0 [waited for a witness](old-disks.md#a-majority-of-old-disks),
+and had been patched for four ways round that. Four more were then found on real processes, each ending in a second header for batch 2:
 
-The start is quick because [it reads no record](restart-cache.md). But each change that is replayed then reads its bucket, and a pass behind the start read all segments in order at the same time.
-
-## The roofline
-
-These are from a virtual disk like those machines', with 1.9 GB in eight files that had been evicted, on four threads. The host may have cached them.
-
-| How | MB/s | The kernel's CPU, s |
-|---|--:|--:|
-| 4 KiB at random, on eight threads: 33,000 a second | 136 | |
-| In order, by `WILLNEED` in pieces of 128 KiB, as the pass did | 2,140 and 1,727 | 0.60 and 0.52 |
-| In order, by plain reads | 2,282 | 0.52 |
-| **In order, through a map that asks for huge pages** | 2,684 and 2,352 | 0.02 and 0.29 |
-
-So one small read costs as much as 70 KB in order.
-
-- **Replay at random can never catch up.** The load needs 100,000 reads a second, and those disks gave 16,000 to 30,000. Every one of them also took the disk from the pass, which got 250 to 330 MB/s.
-- **Reading everything first takes 7.6 s** at 2.3 GB/s: 14 GB of segments and 3.5 of caches. The 30 batches that close meanwhile take about 1.5 s from memory. So the floor is about 9 s.
-- On a disk of 250 MB/s the floor is 70 s, and no order of reads does better. Such a disk needs 17 s for one batch at random.
-
-## Options
-
-| Option | Why, or why not |
+| Steps | What was taken for "there is nothing" |
 |---|---|
-| Answer `stale` from the restored batch | It breaks the promise that a server catches up first. And 10,000 proofs a second would take the disk as replay did. |
-| Fetch each batch's cell hashes from a ledger node, and read no record | The server would be level in 6 s. But its proofs would then take the whole disk, so it would stay cold, and lean on the ledger until the load fell. It also needs both trees to have one depth. |
-| Hold replay until the pass has ended | About 12 s, since the disk idles for two thirds of the 5 s in which caches are hashed. It also needs a signal between two tasks. |
-| **Read a busy slice whole as soon as its cache is open** | Each compute thread hashes and reads by turns, so the disk is busy throughout. It is one call. |
+| The signing key changes after the folders are copied. | A header under a key that the old folders lack. |
+| Only the leader is shown the later header, and halts. | The halted node's refusal to answer its peers. |
+| `exchange/seen` loses three bytes. | A file that does not parse. |
+| All of the exchange's machines go back, and the auditors are paused for 5 s. | An auditor that has not spoken within a second. |
 
-A slice is *busy* if 32 batches like those in its cache would cost more at random than its whole segment does in order. At full size that is from 7,300 changes a batch.
-A quieter ledger starts at once, as before, and is warmed from behind. So is a node whose segments do not fit in memory.
+The code made each easy to write. It asked, judged and decided in one async function, and every answer passed through an `Option`, by `.ok()` or
+`.flatten()`. `restore` had a second copy of the asking, with other mistakes: it took an emptied auditor for one that is behind.
 
-Ledger nodes do the same, since they have the same backlog. The price is that after a power cut of all, the first root comes later by the time of that read. Before, it came sooner, and the next ones were late.
+## The design
 
-## A burst after a pause
+Three steps, in `crates/ledger/src/witness`:
 
-When a paused anchor came back, 42 batches were published at once, and 59 proofs failed. Each had named one of the oldest provable roots, and was outrun on its way by more than the 16 spare ones. It then needed a rebuild from the store, which takes longer than its caller waited.
+1. `survey.rs` asks, and gives a `Knowledge` for every follower: has this header, has none, or unknown. `restore` calls the same function.
+2. `contradiction.rs` holds each header against the history. That is a table of 4 places by 3 kinds of signature.
+3. `rule.rs` is a pure function from the answers to the names that are still awaited. `restore` calls it too, with no witness allowed to speak for another.
 
-More spare roots for good would take 1.7 GB at full size, and could cost the tree a level. So a server keeps up to 48 more only while it has published over 16 batches in the last 3 s. Where batches may be larger it keeps fewer.
-That memory is outside the budget, in the quarter that is left for work under way.
+The tests run the rule on all 98,304 inputs for two servers and three auditors, one of them split. They check that losing an answer or a disk never turns
+"wait" into "go", that it never goes on while the unheard could have made a receipt, that it is never laxer than 0.3.0's table, and that dismissing
+those whom it names is enough.
 
-## Measured
+**A wrong guess: that "unknown never turns wait into go" holds for every answer.** It cannot. If one auditor of 30 shows a later header and then falls
+silent, the 29 others are enough. So what somebody has said is kept apart from whether they answer now. A later header is an *objection*, which is remembered
+and passed to the other ledger nodes, and the property is tested on the answers.
 
-`bench/cluster/audit.sh` with its step `power`, on a quiet EPYC of 32 cores: two servers of 8 cores, 10 million entries, and the usual 50,000 changes a batch. Three runs of each, in turn. Times are ms.
+## Choices
 
-| | `f48cf11d` | Reading first |
+| Question | Chosen | Set aside |
 |---|---|---|
-| Both servers ready | 1,901, 1,904, 1,640 | 1,459, 1,452, 1,198 |
-| Of one's start: the caches, with that read | 812, 771, 715 | 1,087, 1,118, 973 |
-| Replay and catching up | 848, 895, 743 | 155, 82, 59 |
+| Which auditors are enough? | The unheard must be fewer than the trust file's largest demand: 11 of 30 must be heard. | *Any* demand that the unheard cannot meet. Six open auditors would then do, and a user's own trust file may not ask for open ones. *Every* demand: "at least one open" would need all six, so one dead machine would hang a start. |
+| An auditor split by range | Unheard if any part is. | Counting slice by slice. It waits less only when many auditors each lack a different part. |
+| An empty auditor | Unheard, once `data/audited` says that enough auditors have held a header. | Always unheard. Auditors take ten minutes to join 300 million entries, and a restart in that time would need an operator. They cannot join during the wait either, since a waiting ledger feeds nobody. |
+| An empty relay or proof server | It has answered, so it holds no later header, but it vouches for nothing. | Awaiting it like a silent one. A power cut soon after a relay was replaced would need an operator, although the auditors show that no receipt exists, and nobody else holds anything. |
+| A later header under an unknown key | From the exchange it halts the ledger. From a follower it holds up a cold start, until that follower is dismissed. | Halting for anybody's. An outside auditor could then stop the roots with a key that it made up. Fetching the handovers from whoever showed it: auditors and the exchange cannot be called. |
+| A halted node | It posts the header to its peers for ever, and they halt without a leader. It gives no testimony, so a peer that starts awaits it. | Only answering when asked. Peers that are already vouched for do not ask. Judging behind a read barrier, as for other headers: the last node standing has no majority to get one from. |
+| Silent ledger nodes | All must answer, or be named. The roll call has just needed them all anyway. | A majority, as before. The silent one may be the one that was shown the header. |
+| The operator's word | `rootbook dismiss`, to running nodes, for one start, and only for names that are awaited at that moment. | A flag on `node`: it needs a restart of each, and would stay in a unit file. Taking the member out of the roster: it stays in the trust file, where its cosignatures still count. |
 
-That is a thirtieth of the full size, where the old way had little to lose. The burst was tested only on a paused clock.
+**What it costs.** A cold start now needs a third of the auditors, where the exchange's own header used to be enough. And if two thirds of the
+auditors lose their disks just before most ledger nodes restart, a person must act. `torture` now plays that person, for empty members only.
 
-## Next, in order
+## A seal that only a log holds
 
-1. Repeat the power cut and the anchor's pause at full size, on separate machines.
-2. A server that has no caches hashes every record, as before.
+`restore` used to apply every seal in a surviving log, as Raft would if it elected that node. But a leader can die with a seal that only it has, the
+next leader voids it, and `outcome` says rejected. Dropping such seals is no better, since a published one looks the same. No rule on one disk can
+tell them apart, and the exchange knows: it was told `saved`, or it was not. So `restore` refuses until it is given `--last-saved-id`.
+
+An id was chosen over a root, since empty batches repeat roots. An id can be reused after a rejection, with other rows, so the runbook has the
+exchange send those ids again: other rows are then an error. The word also works the other way. An id beyond all that is at hand is refused.
+
+## Volumes
+
+`restore` renamed `data/` aside and renamed a new one into its place. That fails on a mount point, after the keys have changed, and moves a link
+off its volume. It now never renames `data/`, and moves what is in it. The old contents go to `data.old-N` beside it as before, or inside it if that
+would cross file systems. Comparing device numbers first was set aside, since a bind mount has the same number and still refuses the rename.
+
+The same kind was in `init`, `backup` and `genesis`: a fresh volume holds `lost+found`, and so was "not empty". And a node that waits for `genesis` took an
+empty volume for data that it already had.

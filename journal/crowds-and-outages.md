@@ -128,7 +128,7 @@ Three later runs at 10 million entries gave 130,568, 125,963 and 136,219 a secon
 
 ## Next, in order
 
-[The start after a power cut](cold-start.md), [the fallback to a served pin](served-pins.md#falling-back-and-backing-off) and [the other auditors' cores](auditors-on-many-cores.md) have since been built.
+[The start after a power cut](reading-before-replay.md), [the fallback to a served pin](served-pins.md#falling-back-and-backing-off) and [the other auditors' cores](auditors-on-many-cores.md) have since been built.
 
 1. Run a lost site and one server flat out at full size on separate machines.
 2. A proof's median there is 18 to 26 ms, against 15. Nearly all of it is the round of freshness.
