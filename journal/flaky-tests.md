@@ -127,3 +127,12 @@ Seed 85 of `search --members` began to fail when other changes shifted it: a bat
 ## A harmed batch between two runs
 
 Seed 11 of `search --history` began to fail when other changes shifted it: the object of batch 46 was "not mended". A restore had brought batches 0 to 36 back from a backup, below a run that goes on from 68. So 46 was in neither run, and the check, which knew only the lowest floor, demanded an object that nothing keeps. It now passes over the object of a batch that the policy does not keep. Every kept batch must still be mended and rebuilt.
+
+## A restore that was given a replaced file
+
+Seed 64 of `search` began to fail when other changes shifted it: `restore` said "these are not the rows of batch 9". The product was right. The spool's file for that id had been rejected and replaced twice, and the third was anchored but never answered.
+The simulated operator gave the first of the three, since the record has no answer for any. It now gives the file that is in the spool, as the manual says. No check changed.
+
+## A leader that changed in the OpenAPI suite
+
+It failed in all three runs of CI that had a rule for leaving slow cores sooner, on a saturated machine, and the rule is out again. It has also failed twice on a saturated machine outside CI, so **that rule may not be the only cause.**

@@ -77,7 +77,12 @@ impl Operator<'_> {
                 let rows = match header {
                     Some(_) => books::encode(books, &saved[batch as usize - 1]),
                     None => {
-                        let unanswered = id.and_then(|id| observer.unanswered_submit(*id));
+                        // The record has no answer either for the files that this one replaced.
+                        let spooled = id.and_then(|id| Some(self.world.spooled.lock().get(id)?.1));
+                        let unanswered = match spooled {
+                            Some(place) => Some(&observer.submits[place]),
+                            None => id.and_then(|id| observer.unanswered_submit(*id)),
+                        };
                         books::encode(
                             books,
                             &unanswered.context("it wants too many rows")?.rows.batch(books),
