@@ -186,7 +186,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The final check](runs/final-check.md)
 - [At full size, with the store](runs/full-size.md)
 - [A lost site at full size](runs/sites-at-full-size.md)
-- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md), [at `3f7db251`](where-the-time-goes-3f7db251.md) and [at `57a9a0c1`](where-the-time-goes-57a9a0c1.md)
+- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md), [at `3f7db251`](where-the-time-goes-3f7db251.md), [at `57a9a0c1`](where-the-time-goes-57a9a0c1.md) and [at `9cda93d5`](where-the-time-goes-9cda93d5.md)
 - [The manual's figures up to `76499c28`](runs/figures-up-to-76499c28.md)
 - [A crash day and a crowd](runs/crash-day.md)
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
