@@ -9,7 +9,7 @@ One machine cannot answer them. The nodes hold about a terabyte between them, an
 3. With [the second flood's](runs/sites-at-full-size.md) three causes mended, does a million changes a second hold for 30 minutes? If not, what rate does?
 
 **With etcd, close to root took 14.0/44.5 ms, and close to a cosigned proof 212/313.** Both proof servers were back within 15 s of a power cut.
-**A million changes a second is held only by the ledger nodes.** 600,000 is held by every role but for one slow auditor. No answer was wrong.
+**A million changes a second is held only by the ledger nodes.** 600,000 was held for 20 minutes, but for packing and one slow auditor. No answer was wrong.
 
 Times are ms, as p50/p99. Each case ran once, on other machines than [the third table's](where-the-time-goes-57a9a0c1.md), and no earlier build ran in turn. So small differences mean nothing.
 
@@ -90,17 +90,19 @@ Batches were uniform and streamed, with etcd, two keepers, four relays, six audi
 
 A proof server's 100 roots of 500,000 changes, its finer tree and its segments leave no room for a cycle in 32 GiB. By arithmetic 40 GiB would, as would [key ranges](../docs/operator.md#key-ranges). Neither was run. A blind auditor's 16 GiB force buckets of 18, whose hashing is [half of its work](flooded-auditors.md).
 
-**At 600,000 a second,** on the same ledger, no proof failed and no root was late in the first 535 s. The median second's root took 28 to 36, and the worst 183, with the leader killed once. That node was level in 60 s.
-A cosigned proof took 600 to 850, and 2,408 at worst, so a few missed 2 s. 0.3% of proofs said `stale`, all within 30 s. One blind auditor, on the slowest machine, was 37 batches behind after 260 s, and level again by 535. Packing was 3 s behind.
+**At 600,000 a second for 20 minutes,** on the same ledger, none of 24 million proofs failed and no root was late. A root took 39/68, and 183 at worst, with the leader killed once. That node was level in 60 s.
+A cosigned proof took 801/1,552, and over 2 s in four of the 1,200 seconds. 0.15% of proofs said `stale`, all in one spell. The last of the six cosignatures took 2.2 s at the median and 32 s at worst, since a blind auditor on a slow machine fell behind and caught up again.
+**Packing did not stay level.** It was 3 s behind after seven minutes, and 550 s behind two minutes after the load. How long it then needed was not measured.
 
 ## Next, in order
 
 1. Make room on proof servers in a flood: keep the window's old versions on disk, or in a smaller form.
-2. Start an auditor from saved hashes.
-3. Rebuild less for a past portfolio.
-4. Run `76499c28` in turn on the same machines.
+2. Find why keepers, which used a seventh of a core, fall behind.
+3. Start an auditor from saved hashes.
+4. Rebuild less for a past portfolio.
+5. Run `76499c28` in turn on the same machines.
 
 ## Method
 
-Two ledgers ran side by side on 90 virtual AMD EPYC machines, by [`bench/machines`](../bench/machines/README.md), each with an etcd of three and a MinIO of its own. The build was a release of `9cda93d5`, with the next changes to keepers' pace and to portfolios.
+Two ledgers ran side by side on 90 virtual AMD EPYC machines, by [`bench/machines`](../bench/machines/README.md), each with an etcd of three and a MinIO of its own, for 195 core-hours. The build was a release of `9cda93d5`, with the next changes to keepers' pace and to portfolios.
 The exchange, users, ledger nodes, proof servers and keepers had 8 cores and 32 GiB, auditors 4 and 16, and the others 2 cores. Each had 24 GB of disk, and ledger nodes and proof servers another 8. Traffic crossed tunnels that use the machines' own cores. Auditors were 100 ms away.
