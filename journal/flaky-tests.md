@@ -136,3 +136,7 @@ The simulated operator gave the first of the three, since the record has no answ
 ## A leader that changed in the OpenAPI suite
 
 It failed in all three runs of CI that had a rule for leaving slow cores sooner, on a saturated machine, and the rule is out again. It has also failed twice on a saturated machine outside CI, so **that rule may not be the only cause.**
+
+## A ledger that was lost before its batch was stored
+
+`a_record_reaches_far_nodes…` failed once, when `restore` rightly asked for the rows of batch 1. The test loses every server just after that batch is saved, and did not wait for the store to have it. It now does, and checks the same.

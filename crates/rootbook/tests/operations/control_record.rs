@@ -64,6 +64,7 @@ async fn a_record_reaches_far_nodes_the_log_and_the_store_and_outlasts_a_restore
 
     site.pay(1);
     site.wait_until_level();
+    site.wait_until_stored();
     site.lose_ledger("old");
     ["../far-relay-1", "../far-prover-1"].iter().for_each(|it| _ = site.stop(it, Signal::KILL));
     shell.run("restore -c copy --absent relay-1,prover-1,auditor-1").succeeds();
