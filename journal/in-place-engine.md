@@ -1,6 +1,6 @@
 # The in-place engine
 
-How it works is in [the manual](../crates/store/src/lib.rs), and the figures that count are in [engine-performance.md](runs/engine.md).
+How it works is in [the manual](../crates/engine/src/lib.rs), and the figures that count are in [engine-performance.md](runs/engine.md).
 Those here were for steering. Unless it says otherwise they are from a shared, heavily loaded Zen 5 virtual machine.
 
 ## The problem

@@ -17,7 +17,7 @@ alone. Times are in milliseconds, as p50 / p99 / worst.
 
 Unless a section says otherwise, these are at `39ac52f`, with 300 million entries, 50,000 changes every 500 ms, uniform keys, numbers for account names and TLS on every port. Ledger nodes
 had AMD EPYC virtual machines of their own with 8 cores and 32 GiB, on busy shared hosts. None was picked or swapped. Traffic crossed tunnels, with BBR and round trips of about 2.3 ms.
-At that commit, 32 GiB gave the tree a depth of 27. It now gives [26](../../crates/store/src/lib.rs), which makes the engine about a sixth slower on a whole batch.
+At that commit, 32 GiB gave the tree a depth of 27. It now gives [26](../../crates/engine/src/lib.rs), which makes the engine about a sixth slower on a whole batch.
 
 ### Streamed and whole
 
@@ -283,7 +283,7 @@ The disk takes about 400 bytes a change. [The journal](../throughput.md) has eac
 
 ## Sizing
 
-For 300 million entries and 50,000 changes every 500 ms, as run above. [The engine's page](../../crates/store/src/lib.rs) has other amounts of memory.
+For 300 million entries and 50,000 changes every 500 ms, as run above. [The engine's page](../../crates/engine/src/lib.rs) has other amounts of memory.
 [Key ranges](../../docs/operator.md#key-ranges) divide memory and disk, and
 [the journal](../growth.md) says what gives way past 2 billion.
 

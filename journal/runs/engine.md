@@ -1,6 +1,6 @@
 # Engine performance
 
-The [engine](../../crates/store/src/lib.rs) alone, with no network, on 8 cores. [performance.md](cluster.md) has the whole cluster.
+The [engine](../../crates/engine/src/lib.rs) alone, with no network, on 8 cores. [performance.md](cluster.md) has the whole cluster.
 Times are in milliseconds, and a list gives every run.
 
 ## Targets
@@ -118,7 +118,7 @@ Back to back at 30 million entries, once each, on Zen 5 A. Both engines gave the
 | Inserts, from empty | 12.7 / 33.9 | 205 | 5.7 | 17.8 / 29.0 | 146 | 4.8 |
 | Deletes, down to 500,000 entries | 14.1 / 36.8 | 307 | 4.2 | 16.6 / 26.1 | 146 | 4.8 |
 
-Growing and shrinking cost more CPU than in 0.3.0, since each doubling or halving [rebuilds the tree](../../crates/store/src/lib.rs). The worst batch then took 79 ms.
+Growing and shrinking cost more CPU than in 0.3.0, since each doubling or halving [rebuilds the tree](../../crates/engine/src/lib.rs). The worst batch then took 79 ms.
 After the deletes, the segments shrank from 1,500 MB to 25 within 750 batches.
 
 At 300 million entries, a batch of 500,000 changes took 160 to 168 ms on Zen 5 B, with a tree one level deeper than 32 GiB now gives.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use bench_harness::traffic::{Mix, scramble};
-use rootbook_feed::Archive;
+use rootbook_feed::DeltaCache;
 use rootbook_hash::Lanes;
 use rootbook_io::{Host, Workers};
 use rootbook_model::{LEDGER, Model, SECRET};
@@ -104,7 +104,7 @@ impl Books {
         let mut draft = Model { assets: assets.clone(), ..Model::new(SLICING.into()) }.commit(&[]);
         draft.table = table.into_iter().collect::<Result<_, _>>()?;
         draft.bind_root();
-        Ok(Archive::found(&*host.disk, draft.sign(), assets)?)
+        Ok(DeltaCache::found(&*host.disk, draft.sign(), assets)?)
     }
 
     /// A batch as it comes off the wire, in `parts`. Of each 20 rows one is an insert, one a delete

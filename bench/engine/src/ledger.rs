@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bench_harness::measure::bytes_handed_to_files;
-use rootbook_feed::{Archive, ArchiveSettings, FeedClient, Sources};
+use rootbook_feed::{DeltaCache, DeltaCacheSettings, FeedClient, Sources};
 use rootbook_io::{Host, Lane, Pipes, Threads, Workers};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, SECRET};
 use rootbook_protocol::{BatchNumber, Header, SignedHeader, SigningKey};
@@ -26,7 +26,7 @@ pub struct Ledger {
     runtime: Runtime,
     host: Host,
     settings: Settings,
-    archive: Archive,
+    archive: DeltaCache,
     /// `None` only during a restart.
     node: Option<Node>,
     books: Books,
@@ -60,8 +60,8 @@ impl Ledger {
         let settings = Settings { hashing, store: args.store()?, ..Settings::default() };
 
         // Only the deltas that a restart needs are kept.
-        let kept = ArchiveSettings { keep_bytes: 1 << 28, ..Default::default() };
-        let archive = runtime.block_on(Archive::open(&host, kept))?;
+        let kept = DeltaCacheSettings { keep_bytes: 1 << 28, ..Default::default() };
+        let archive = runtime.block_on(DeltaCache::open(&host, kept))?;
         archive.set_floor(BatchNumber::GENESIS);
         let writer = archive.clone();
         runtime.spawn(async move { writer.run(CancellationToken::new()).await });
@@ -204,7 +204,7 @@ impl Node {
     async fn start(
         host: &Host,
         settings: &Settings,
-        archive: &Archive,
+        archive: &DeltaCache,
         batch: BatchNumber,
     ) -> Result<(Self, SignedHeader)> {
         let workers: Arc<dyn Workers> = Arc::new(Threads::new(host.workers.compute_threads())?);

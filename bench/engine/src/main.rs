@@ -12,9 +12,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use bench_harness::traffic::Mix;
 use clap::{Parser, ValueEnum};
+use rootbook_engine::Settings;
 use rootbook_hash::Lanes;
 use rootbook_protocol::{BlindRecord, OpenRecord};
-use rootbook_store::Settings;
 
 use crate::ledger::Ledger;
 use crate::runs::{Run, Subject};

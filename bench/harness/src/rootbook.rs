@@ -6,13 +6,13 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rootbook_engine::{Compactor, Reader, Scrubber, Settings, Slice, Store};
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_io::{Disk, File, Lane, OsDisk, Threads, Workers};
 use rootbook_protocol::{
     Amount, AssetList, BatchNumber, BlindRecord, OpenRecord, Path, PathProof, TopTree,
 };
 use rootbook_protocol::{Slicing, Tag, ValueHash};
-use rootbook_store::{Compactor, Reader, Scrubber, Settings, Slice, Store};
 
 use crate::measure::Timing;
 use crate::traffic::{Key, Update, genesis};

@@ -51,7 +51,7 @@ groups:
         annotations:
           summary: "The newest roots lack the cosignatures that receipts need"
 
-  - name: rootbook-store
+  - name: rootbook-engine
     rules:
       # By default the queue takes four hours of the full load.
       - alert: RootbookStoreFailing

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_archive::{History, HistoryError};
 use rootbook_follower::auditor::{HISTORY_FOLDER, TOTALS_FILE};
 use rootbook_history::Past;
 use rootbook_io::{Disk, ReadOnlyDisk, Threads, is_there};
 use rootbook_protocol::{BatchNumber, Header, Opening, Owed, SignedHeader, SigningKey, Trust};
 use rootbook_replica::accepted_sums;
 use rootbook_rpc::{Role, Transport};
+use rootbook_store::{History, HistoryError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 

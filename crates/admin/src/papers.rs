@@ -8,9 +8,9 @@ use std::io;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use rootbook_archive::{Document, History, HistoryError, HistoryStore, Kept, Name};
 use rootbook_io::{Disk, Host, Lane};
 use rootbook_protocol::{BatchNumber, Digest};
+use rootbook_store::{Document, History, HistoryError, HistoryStore, Kept, Name};
 
 const FOLDER: &str = "papers";
 const WAITING: &str = "waiting-";

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use rootbook_archive::History;
 use rootbook_feed::ServedStore;
 use rootbook_history::Past;
+use rootbook_store::History;
 use tokio::sync::watch;
 
 use crate::Cluster;

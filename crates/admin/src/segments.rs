@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_archive::{History, Kept, Prefix};
+use rootbook_engine::{Loader, Store, SubtreeHasher};
 use rootbook_feed::ServedStore;
 use rootbook_io::{Disk, Host, Lane, Retry, reached};
 use rootbook_protocol::{AssetList, Encoded, Header, OpenRecord, Published, SliceRange};
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, Transport};
-use rootbook_store::{Loader, Store, SubtreeHasher};
+use rootbook_store::{History, Kept, Prefix};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -89,7 +89,7 @@ impl Entries {
     async fn read_slice(self, slice: usize, segments: Option<Store>) -> Result<()> {
         let Self { platform, kept, published, assets } = self;
         let Header { batch, slicing, .. } = *published.header();
-        let run = kept.policy.run_of(batch).ok_or(rootbook_archive::Refusal::Gone(batch))?;
+        let run = kept.policy.run_of(batch).ok_or(rootbook_store::Refusal::Gone(batch))?;
         let signed = published.table[slice].subtree;
         let mut outlet = match segments {
             Some(segments) => Outlet::Segment(segments.load(slice, batch)?),

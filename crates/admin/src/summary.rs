@@ -1,8 +1,8 @@
 //! What the first header says of a dump, worked out with no store and no tree.
 
 use rootbook_books::{Dump, Error, Loading, Passes, finest_slicing};
+use rootbook_engine::SubtreeHasher;
 use rootbook_protocol::{Asset, Digest, Hash, Root, Secret, Slicing, Subtree, TopTree, Totals};
-use rootbook_store::SubtreeHasher;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

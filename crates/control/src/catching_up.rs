@@ -10,9 +10,9 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::store::{stored_records, stored_shut_outs};
-use rootbook_archive::History;
 use rootbook_client::folder::SignedRoster;
 use rootbook_rpc::{CallError, Peer, Role, SignedRecord, StatusCode};
+use rootbook_store::History;
 use tokio::time::timeout;
 
 use crate::Control;

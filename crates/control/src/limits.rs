@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rootbook_archive::Document;
 use rootbook_client::folder::RealPlatform;
 use rootbook_client::submit::BatchLimits;
 use rootbook_client::submit::api::{Approval, KeptApproval};
 use rootbook_io::Retry;
 use rootbook_protocol::BatchId;
 use rootbook_rpc::{APPROVER, Peer, Role, Route, StatusCode, Transport};
+use rootbook_store::Document;
 
 use crate::Control;
 use crate::folder::{self, Folder};

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rootbook_admin::cluster::{EXCHANGE, TERMS, Terms};
-use rootbook_archive::History;
 use rootbook_client::status::status;
 use rootbook_client::submit::MAX_ROWS;
 use rootbook_rpc::{NodeStatus, Role};
+use rootbook_store::History;
 use serde::Serialize;
 use tokio::time::timeout;
 use toml_edit::{DocumentMut, Item, Table, TableLike, value};
@@ -152,7 +152,7 @@ fn sized_for(config: &str, rows: u32) -> Result<Option<String>> {
         let inner = table.get_mut(name).and_then(Item::as_table_like_mut);
         table = inner.with_context(|| format!("`{name}` is not a table"))?;
     }
-    let usual = rootbook_store::Settings::default().largest_batch as i64;
+    let usual = rootbook_engine::Settings::default().largest_batch as i64;
     if table.get(SETTING).and_then(Item::as_integer).unwrap_or(usual) >= rows.into() {
         return Ok(None);
     }

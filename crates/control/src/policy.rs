@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rootbook_admin::Way;
-use rootbook_archive::{Command, Policy};
 use rootbook_io::Retry;
 use rootbook_ledger::order_for;
 use rootbook_rpc::{ADMIN, HistoryOrder, Role, Route, Transport};
+use rootbook_store::{Command, Policy};
 use tokio::time::Instant;
 
 use crate::Control;
@@ -77,9 +77,9 @@ async fn have_confirmed(transport: &Transport, seen: u64, command: &Command) -> 
 mod tests {
     use std::sync::Arc;
 
-    use rootbook_archive::Run;
     use rootbook_io::Pipes;
     use rootbook_rpc::{Member, Roster, reply};
+    use rootbook_store::Run;
     use tokio_util::sync::CancellationToken;
 
     use super::*;

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_archive::Command;
 use rootbook_protocol::{Digest, PublicKey, SigningKey, Trust};
 use rootbook_rpc::{ADMIN, ControlRefusal, HistoryOrder, NodeKey, Roster, SignedRecord, Signer};
+use rootbook_store::Command;
 
 use crate::files::{self, Readers};
 use crate::{Change, Control, Refused};

@@ -18,12 +18,12 @@ use chain::{Chain, LEDGER, key};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use http_body_util::BodyExt;
-use rootbook_archive::History;
 use rootbook_feed::*;
 use rootbook_io::{Host, Tcp};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::{BatchNumber, Form, Trust};
 use rootbook_rpc::{Authority, Body, Member, NodeKey, Refusal, Role, Roster, Transport};
+use rootbook_store::History;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -147,9 +147,9 @@ fn make_nodes(
     roster.members().iter().zip(&keys).map(node).collect()
 }
 
-async fn serve(node: &Node, trust: LiveTrust, sent_bytes: Arc<AtomicUsize>) -> Result<Archive> {
+async fn serve(node: &Node, trust: LiveTrust, sent_bytes: Arc<AtomicUsize>) -> Result<DeltaCache> {
     let Settings { archive, cosignature_store, server, .. } = Settings::default();
-    let archive = Archive::open(&node.host, archive).await?;
+    let archive = DeltaCache::open(&node.host, archive).await?;
     let cosignature_store = CosignatureStore::open(&node.host, trust, cosignature_store).await?;
     let server =
         FeedServer::new(&node.host, archive.clone(), cosignature_store, Arc::new(NoPieces), server);

@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-pub use rootbook_archive::Cosigner;
 use rootbook_protocol::{Account, Credential, Header, PROVABLE_ROOTS, Published};
 use rootbook_protocol::{BatchNumber, Cosignature, Encoded, Evidence, Mandate, Root, SignedHeader};
 use rootbook_rpc::{Call, CallError, Peer, Refusal, Route, State, StatusCode};
+pub use rootbook_store::Cosigner;
 use serde::{Deserialize, Serialize};
 
 use crate::cosignature_store::{Due, MOST_OFFERED};

@@ -9,5 +9,5 @@ use crate::{archive, cosignature_store};
 /// Reads all of the deltas and the cosignatures in a stopped node's data folder, and changes
 /// no file.
 pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
-    Ok([archive::check(data)?, cosignature_store::check(data)?].concat())
+    Ok([delta_cache::check(data)?, cosignature_store::check(data)?].concat())
 }

@@ -1,17 +1,17 @@
 //! Keeps, serves, fetches and relays headers, deltas and cosignatures.
 //!
-//! A *feed server*, which is a ledger node or a [`relay`], holds an [`Archive`] of batches and a
+//! A *feed server*, which is a ledger node or a [`relay`], holds a [`DeltaCache`] of batches and a
 //! [`CosignatureStore`] of cosignatures, and mounts a [`FeedServer`] over them. Followers read
 //! several feed servers through one [`FeedClient`], which trusts none of them, and post to each
 //! through [`calls`]. `docs/spec.md` has the bytes on the wire, and [`Settings`] the limits.
 
 mod ages;
-mod archive;
 mod batch;
 pub mod calls;
 mod check;
 mod client;
 mod cosignature_store;
+mod delta_cache;
 mod evidence_files;
 mod frames;
 mod patience;
@@ -32,13 +32,14 @@ use rootbook_protocol::Trust;
 use tokio::sync::watch;
 
 pub use ages::Ages;
-pub use archive::{
-    Archive, ArchiveFiles, LEAVE_FREE_BYTES, ReadError, WriteError, missing_deltas, newest_headers,
-};
 pub use batch::Batch;
 pub use check::check;
 pub use client::{FeedClient, FeedError, Follower, Piece, Sources};
 pub use cosignature_store::{Beside, CosignatureStore, Unaccepted};
+pub use delta_cache::{
+    DeltaCache, DeltaCacheFiles, LEAVE_FREE_BYTES, ReadError, WriteError, missing_deltas,
+    newest_headers,
+};
 pub use evidence_files::check_evidence;
 pub use frames::Chunks;
 pub use patience::Failures;
@@ -48,7 +49,7 @@ pub use seen::{SEEN, seen_header};
 pub use served_store::{ServedStore, StoreRoutes};
 pub use server::{FeedServer, Pieces, piece_of};
 pub use settings::{
-    ArchiveSettings, ClientSettings, CosignatureStoreSettings, ServerSettings, Settings,
+    ClientSettings, CosignatureStoreSettings, DeltaCacheSettings, ServerSettings, Settings,
 };
 pub use short::{Inserts, ShortSlice, shorten};
 pub use standby::Standby;

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_archive::{History, HistoryError, Kept};
+use rootbook_store::{History, HistoryError, Kept};
 use tokio::time::Instant;
 
 /// Anybody can ask for a batch that is gone, and not each such request may reach the store.

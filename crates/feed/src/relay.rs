@@ -16,18 +16,19 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, pending, ready};
 use parking_lot::Mutex;
-use rootbook_archive::History;
 use rootbook_io::{Host, Lane, Retry, reached};
 use rootbook_protocol::{BatchNumber, Evidence, Form, Header, SignedHeader};
 use rootbook_rpc::{Caller, Method, NodeStatus, Refusal, Request, Response, Role, Route, State};
 use rootbook_rpc::{Peer, Transport, reply};
+use rootbook_store::History;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 pub use crate::Settings;
 use crate::seen::{NewestFence, answer_rollback_check};
 use crate::{
-    Archive, Beside, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, LiveTrust, Pieces,
+    Beside, Chunks, CosignatureStore, DeltaCache, FeedClient, FeedError, FeedServer, LiveTrust,
+    Pieces,
 };
 use crate::{Sources, WriteError, newest_headers, seen_header};
 
@@ -63,7 +64,7 @@ pub async fn run(
     settings: Settings,
     shutdown: CancellationToken,
 ) -> Result<(), RelayError> {
-    let archive = Archive::open_over(&host, settings.archive, history.clone()).await?;
+    let archive = DeltaCache::open_over(&host, settings.archive, history.clone()).await?;
     archive.require_ledger(trust.borrow().ledger)?;
     archive.set_floor(BatchNumber::MAX);
     host.metrics.start().lap("archive");
@@ -135,7 +136,7 @@ pub async fn run(
 struct Relay {
     host: Host,
     name: String,
-    archive: Archive,
+    archive: DeltaCache,
     ledgers: FeedClient,
     server: FeedServer,
     trust: LiveTrust,

@@ -9,7 +9,7 @@ const HOUR_MS: u64 = 3_600_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
-    pub archive: ArchiveSettings,
+    pub archive: DeltaCacheSettings,
     #[serde(rename = "board")]
     pub cosignature_store: CosignatureStoreSettings,
     pub client: ClientSettings,
@@ -18,7 +18,7 @@ pub struct Settings {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
-pub struct ArchiveSettings {
+pub struct DeltaCacheSettings {
     /// The size of the cache on disk. Deltas that the node still needs are kept beyond it.
     pub keep_bytes: u64,
     /// Memory for deltas that are unpacked from the store's blocks, while a reader wants those. A
@@ -38,7 +38,7 @@ pub struct ArchiveSettings {
     pub scrub_pause_ms: u64,
 }
 
-impl Default for ArchiveSettings {
+impl Default for DeltaCacheSettings {
     fn default() -> Self {
         Self {
             // 1,700 batches of 50,000 changes, of which a follower's restart needs 700.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use rootbook_archive::CosignedRun;
 use rootbook_io::{Host, Lane};
 use rootbook_rpc::{CallError, Peer, Refusal, Response, Route, reply};
+use rootbook_store::CosignedRun;
 use serde::{Deserialize, Serialize};
 
 use crate::FeedServer;

@@ -1,8 +1,8 @@
 //! The control records in a store or a backup.
 
 use futures::future::join_all;
-use rootbook_archive::{Document, HistoryError, HistoryStore};
 use rootbook_rpc::SignedRecord;
+use rootbook_store::{Document, HistoryError, HistoryStore};
 
 /// It stands before a stored shut-out, which must never pass for a record of the chain.
 pub const SHUT_OUT_MARK: &[u8] = b"shut-out\n";

@@ -18,13 +18,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rootbook_archive::History;
 use rootbook_feed::Batch;
 use rootbook_io::{Disk, File, Host, Lane};
 use rootbook_protocol::{
     AssetList, BatchNumber, Encoded, Form, PROVABLE_ROOTS, Published, Reader, SliceRange,
 };
 use rootbook_replica::{AcceptedBatches, SavedBatches};
+use rootbook_store::History;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;

@@ -2,9 +2,9 @@
 
 use std::io;
 
-use rootbook_archive::{HistoryError, Policy};
 use rootbook_feed::FeedError;
 use rootbook_protocol::{BatchNumber, StatementError};
+use rootbook_store::{HistoryError, Policy};
 
 #[derive(Debug, thiserror::Error)]
 pub enum PastError {

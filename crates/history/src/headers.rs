@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use rootbook_archive::{Document, HistoryError, last_where};
 use rootbook_client::status::{furthest, status};
 use rootbook_feed::{FeedError, MAX_HEADERS};
 use rootbook_protocol::{BatchNumber, Encoded, Header, Keyring, SignedHeader, TrustError};
 use rootbook_rpc::newest::{PATIENCE, newest};
+use rootbook_store::{Document, HistoryError, last_where};
 
 use crate::error::PastError;
 use crate::past::{Past, Source};

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_archive::{History, HistoryError, Kept, Name, PastBatch, Policy, Run};
 use rootbook_feed::{ClientSettings, FeedClient, LiveTrust, ServedStore, Sources};
 use rootbook_io::{Host, NoDisk, Retry};
 use rootbook_protocol::{Asset, BatchNumber, Header, ProofAnswer, SignedHeader, Tag};
 use rootbook_rpc::Transport;
+use rootbook_store::{History, HistoryError, Kept, Name, PastBatch, Policy, Run};
 use tokio::sync::{Mutex, OnceCell};
 
 use crate::error::PastError;

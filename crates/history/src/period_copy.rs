@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_archive::{BatchFile, FillError, Layout, PastBatch, PeriodFile, PeriodOrder};
 use rootbook_hash::Lanes;
 use rootbook_io::{Inline, Lane, Workers};
 use rootbook_protocol::{Amount, Change, Credential};
+use rootbook_store::{BatchFile, FillError, Layout, PastBatch, PeriodFile, PeriodOrder};
 
 use crate::error::PastError;
 use crate::every_core::{cores, try_map_on_every_core};

@@ -7,8 +7,8 @@ use std::thread::available_parallelism;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use rootbook_archive::PastBatch;
 use rootbook_protocol::{AssetList, Header, OpenRecord, Path, Published};
+use rootbook_store::PastBatch;
 
 use crate::error::PastError;
 use crate::past::{Past, Source};

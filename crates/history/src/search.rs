@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use rootbook_archive::last_where;
 use rootbook_protocol::{BatchId, BatchNumber, Header, SignedHeader};
+use rootbook_store::last_where;
 use tokio::time::{Instant, sleep};
 
 use crate::error::PastError;

@@ -5,13 +5,13 @@ use std::io;
 
 use futures::TryStreamExt;
 use futures::future::{try_join, try_join3};
-use rootbook_archive::{HistoryError, PastBatch, Proven};
 use rootbook_client::trust_files::TrustFiles;
 use rootbook_protocol::{Account, AccountStatement, Amount, Asset, Attested, Balance, Change};
 use rootbook_protocol::{
     ChangeList, Credential, Header, JointReceipt, ListSignature, Mandate, Path, Period,
 };
 use rootbook_protocol::{ReceiptError, SigningKey, StatementError, Tag, Trust, Trusted, Vouched};
+use rootbook_store::{HistoryError, PastBatch, Proven};
 
 use crate::error::PastError;
 use crate::every_core::try_map_on_every_core;

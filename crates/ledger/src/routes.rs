@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use rootbook_archive::History;
 use rootbook_feed::{FeedServer, Standby, seen_header};
 use rootbook_raft::Term;
+use rootbook_store::History;
 
 use rootbook_rpc::{Caller, Method, Refusal, Request, Response, Role, Route, read_json, reply};
 use rootbook_submit::api::MIN_TERM_HEADER;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use rootbook_archive::History;
 use rootbook_feed::{Beside, CosignatureStore, FeedServer, LiveTrust, WriteError};
 use rootbook_io::trace::Meter;
 use rootbook_io::{Host, Lane, reached};
@@ -14,6 +13,7 @@ use rootbook_protocol::BatchNumber;
 use rootbook_raft::Consensus;
 use rootbook_replica::{Pieces, Replica};
 use rootbook_rpc::{Role, Roster, State, Transport};
+use rootbook_store::History;
 use rootbook_submit::api::SEEN_HEADER;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;

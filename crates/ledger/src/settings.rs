@@ -37,7 +37,7 @@ pub struct Settings {
     /// How long after a command is sealed a head waits for its workers. Then it takes the batch from a
     /// peer, and gives no results until they are level.
     pub worker_patience_ms: u64,
-    pub keeper: rootbook_archive::KeeperSettings,
+    pub keeper: rootbook_store::KeeperSettings,
     pub consensus: rootbook_raft::Settings,
     pub replica: rootbook_replica::Settings,
     pub feed: rootbook_feed::Settings,
@@ -71,7 +71,7 @@ impl Settings {
     /// For the replica of a ledger node or a worker, which also keeps what the store's cells need.
     pub fn of_tree(&self) -> rootbook_replica::Settings {
         let mut settings = self.replica.clone();
-        settings.store.row_depth = rootbook_archive::MAX_CELL_DEPTH as u32;
+        settings.store.row_depth = rootbook_store::MAX_CELL_DEPTH as u32;
         settings
     }
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootbook_archive::{History, HistoryError, Kept, Name, Unpacked};
 use rootbook_feed::Batch;
 use rootbook_io::{Lane, drive};
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_raft::{Basis, Marker, Succession};
 use rootbook_rpc::Refusal;
+use rootbook_store::{History, HistoryError, Kept, Name, Unpacked};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;

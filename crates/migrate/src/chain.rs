@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
-use rootbook_archive::{HistoryError, Name};
 use rootbook_feed::ReadError;
 use rootbook_protocol::{BatchNumber, Keyring, SignedHeader};
+use rootbook_store::{HistoryError, Name};
 
 use crate::losses::{Loss, Lost};
 use crate::source::Source;

@@ -6,11 +6,11 @@ use rootbook_admin::store::{
     Anchoring, BUCKET_ADVICE, StoreFlags, StoreSection, if_founded, require_reach, store_hosts,
 };
 use rootbook_admin::trust_names::EARLIER_TRUST;
-use rootbook_archive::{Document, History};
 use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_ledger::Past;
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS};
 use rootbook_rpc::Role;
+use rootbook_store::{Document, History};
 use std::collections::BTreeSet;
 use tokio::time::Instant;
 

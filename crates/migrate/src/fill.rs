@@ -8,9 +8,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rootbook_admin::store::if_founded;
-use rootbook_archive::{Command, Document, Kept, Level, Name, Policy, Promised, Run};
 use rootbook_io::reached;
 use rootbook_protocol::{BatchNumber, Encoded, Keyring, SignedHeader, Slicing};
+use rootbook_store::{Command, Document, Kept, Level, Name, Policy, Promised, Run};
 
 use crate::listing::{self, small_block, stretches};
 use crate::losses::{Accepts, Loss, Lost};
@@ -358,7 +358,7 @@ impl Work {
         let hold = |(batch, end_ms): (BatchNumber, u64)| Command::Hold {
             batch,
             term: (end_ms < FOR_EVER_MS)
-                .then(|| rootbook_archive::Term { for_ms: end_ms - now_ms, until_ms: end_ms }),
+                .then(|| rootbook_store::Term { for_ms: end_ms - now_ms, until_ms: end_ms }),
         };
         ends.into_iter().map(hold).collect()
     }

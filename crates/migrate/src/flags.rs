@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use rootbook_admin::store::StoreFlags;
-use rootbook_archive::Kept;
+use rootbook_store::Kept;
 use tokio::time::{Instant, sleep};
 
 use crate::Accepts;

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use rootbook_admin::store::if_founded;
-use rootbook_archive::Policy;
 use rootbook_protocol::BatchNumber;
+use rootbook_store::Policy;
 
 use crate::losses::Accepts;
 use crate::source::Source;

@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rootbook_archive::{Layer, Level, Name};
 use rootbook_objects::Objects;
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{Layer, Level, Name};
 
 use crate::side_by_side;
 

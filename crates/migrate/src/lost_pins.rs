@@ -5,9 +5,9 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use rootbook_archive::{Command, History, Term};
 use rootbook_objects::{StoreError, StoreErrorKind};
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{Command, History, Term};
 
 const FOLDER: &str = "upgrade/lost-pins/";
 

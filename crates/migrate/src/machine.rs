@@ -8,10 +8,10 @@ use rootbook_admin::config::Config;
 use rootbook_admin::store::{
     Store, StoreSection, holder_of, if_founded, require_stopped, uses_store,
 };
-use rootbook_archive::{History, Policy};
 use rootbook_client::folder::Platform;
 use rootbook_io::{Disk, Inline, reached};
 use rootbook_rpc::Role;
+use rootbook_store::{History, Policy};
 use tokio::time::Instant;
 
 use crate::folder::{CONFIG, Folder};

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rootbook_admin::data_folder::has_archive;
-use rootbook_archive::History;
 use rootbook_client::folder::Platform;
 use rootbook_io::Host;
 use rootbook_objects::{Access, Location};
+use rootbook_store::History;
 
 use crate::fill::NoBatch;
 use crate::folder::Folder;

@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use rootbook_archive::Prefix;
+use rootbook_engine::{Store, SubtreeHasher};
 use rootbook_io::Disk;
 use rootbook_objects::Objects;
 use rootbook_protocol::{AssetList, BatchNumber, OpenRecord, Path, Published, Record, Slicing};
-use rootbook_store::{Store, SubtreeHasher};
+use rootbook_store::Prefix;
 
 use crate::checksum::without_checksum;
 use crate::losses::{Loss, Lost};
@@ -41,7 +41,7 @@ pub struct Piece {
 #[derive(Clone)]
 pub enum Place {
     Pin(Arc<dyn Disk>),
-    Segment(rootbook_store::Piece<OpenRecord>),
+    Segment(rootbook_engine::Piece<OpenRecord>),
     /// Another machine has put it in the store.
     Staged(Arc<dyn Objects>),
 }

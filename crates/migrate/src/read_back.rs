@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rootbook_archive::{HistoryError, Kept, Layer, Level, Name, Run, Span, is_sound};
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{HistoryError, Kept, Layer, Level, Name, Run, Span, is_sound};
 
 use crate::losses::{Loss, Lost};
 use crate::send::SPANS_AT_ONCE;

@@ -2,9 +2,9 @@
 
 use anyhow::{Result, ensure};
 use rootbook_admin::store::if_founded;
-use rootbook_archive::{History, HistoryError, Kept, Layer, Level, Name, Run, Span};
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
+use rootbook_store::{History, HistoryError, Kept, Layer, Level, Name, Run, Span};
 
 use crate::notes::Notes;
 use crate::send::SPANS_AT_ONCE;

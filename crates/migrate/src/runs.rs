@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_archive::{Layer, Level, Life, Name, Prefix, Run};
 use rootbook_objects::StoreError;
 use rootbook_protocol::{
     AssetList, BatchNumber, Blinder, OpenRecord, Published, Record, decode_slice,
 };
+use rootbook_store::{Layer, Level, Life, Name, Prefix, Run};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::listing::stretches;

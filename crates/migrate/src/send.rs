@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rootbook_admin::papers::send_papers;
-use rootbook_archive::{Document, Level, Name, Run, Span, cosignature_pack_name, is_sound};
 use rootbook_feed::Batch;
 use rootbook_protocol::{AssetList, BatchNumber, Cosignature, Digest, Header, Published};
+use rootbook_store::{Document, Level, Name, Run, Span, cosignature_pack_name, is_sound};
 
 use crate::chain::Headers;
 use crate::losses::{Loss, Lost};

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::ErrorKind::NotFound;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_feed::ArchiveSettings;
+use rootbook_feed::DeltaCacheSettings;
 use toml_edit::{DocumentMut, Item};
 
 use crate::files::{self, Readers};
@@ -80,7 +80,7 @@ pub(super) fn take_out(folder: &Folder, is_old: bool) -> Result<bool> {
         }
     }
     let mut file = read(folder)?;
-    let usual_bytes = ArchiveSettings::default().keep_bytes;
+    let usual_bytes = DeltaCacheSettings::default().keep_bytes;
     let is_vast =
         |path: &&str| number(file.as_item(), &format!("settings.{path}")) > Some(usual_bytes);
     let vast = Vec::from_iter(CHANGED.into_iter().filter(|path| is_old && is_vast(path)));

@@ -6,11 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rootbook_archive::{EvidenceFile, Promised};
-use rootbook_feed::ArchiveFiles;
+use rootbook_feed::DeltaCacheFiles;
 use rootbook_io::{Disk, ReadOnlyDisk};
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded, Slicing};
 use rootbook_replica::SEGMENTS_FOLDER;
+use rootbook_store::{EvidenceFile, Promised};
 
 use crate::checksum::without_checksum;
 use crate::old_pins::OldPins;
@@ -29,7 +29,7 @@ const EVIDENCE: &str = "evidence";
 pub struct Source {
     pub(super) name: String,
     pub(super) data: Arc<dyn Disk>,
-    pub(super) archives: [ArchiveFiles; 2],
+    pub(super) archives: [DeltaCacheFiles; 2],
     pub(super) pins: OldPins,
     pub(super) segments: Arc<dyn Disk>,
     /// The first batch of each file of older cosignatures.
@@ -49,8 +49,8 @@ impl Source {
         Ok(Self {
             name: name.to_owned(),
             archives: [
-                ArchiveFiles::open(data.folder(ARCHIVE)?)?,
-                ArchiveFiles::open(data.folder(SPARE_DELTAS)?)?,
+                DeltaCacheFiles::open(data.folder(ARCHIVE)?)?,
+                DeltaCacheFiles::open(data.folder(SPARE_DELTAS)?)?,
             ],
             pins: OldPins::read(name, data.folder(PINS)?)?,
             segments: data.folder(SEGMENTS_FOLDER)?,
@@ -62,7 +62,7 @@ impl Source {
 
     /// `None` if it has no sound delta, pin or segment.
     pub(super) fn slicing(&self) -> Option<Slicing> {
-        let in_archive = |archive: &ArchiveFiles| {
+        let in_archive = |archive: &DeltaCacheFiles| {
             archive.batches.iter().find_map(|&it| Some(archive.front(it).ok()?.header().slicing))
         };
         let fits = |slicing: &Slicing| self.segment_pieces(*slicing).iter().any(Result::is_ok);

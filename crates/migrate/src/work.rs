@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_archive::{History, Kept};
 use rootbook_objects::Objects;
 use rootbook_protocol::{BatchNumber, Keyring, Secret, Trust};
+use rootbook_store::{History, Kept};
 
 use crate::losses::{Accepts, Loss};
 use crate::notes::Notes;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rootbook_archive::History;
 use rootbook_io::Metrics;
 use rootbook_objects::Location;
+use rootbook_store::History;
 use tokio::time::sleep;
 
 const PERIOD: Duration = Duration::from_secs(1);

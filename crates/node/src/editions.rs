@@ -9,12 +9,12 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use rootbook_admin::papers::{Copies, Paper};
 use rootbook_admin::trust_names::{EARLIER_TRUST, is_earlier_trust, last_batch_in};
-use rootbook_archive::{Document, History};
 use rootbook_client::folder::Platform;
 use rootbook_feed::LiveTrust;
 use rootbook_io::{Host, Retry};
 use rootbook_protocol::LedgerId;
 use rootbook_rpc::Transport;
+use rootbook_store::{Document, History};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 

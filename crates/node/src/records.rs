@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rootbook_admin::store::{AnchoredRecords, RecordFiler};
-use rootbook_archive::History;
 use rootbook_client::folder::Records;
 use rootbook_rpc::{Refusal, SignedRecord, StatusCode, Transport};
+use rootbook_store::History;
 use tokio::time::timeout;
 
 /// Less than a command waits, which then hears that it is the anchor that is away.

@@ -10,9 +10,6 @@ use futures::future::{join_all, select_ok};
 use rootbook_admin::Way;
 use rootbook_admin::segments::Entries;
 use rootbook_admin::store::{Store, StoreSection};
-use rootbook_archive::{
-    BackupFaults, Copier, CopyRetention, Fault, History, HistoryError, Kept, is_sound,
-};
 use rootbook_client::folder::Platform;
 use rootbook_feed::{FeedClient, ServedStore, Sources};
 use rootbook_io::{Host, NoDisk};
@@ -20,6 +17,9 @@ use rootbook_objects::Location;
 use rootbook_protocol::{BatchNumber, Published, SignedHeader, Trust};
 use rootbook_rpc::newest::newest;
 use rootbook_rpc::{BACKUP, NodeStatus, Peer, Role, Route, Transport};
+use rootbook_store::{
+    BackupFaults, Copier, CopyRetention, Fault, History, HistoryError, Kept, is_sound,
+};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};

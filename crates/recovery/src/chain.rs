@@ -10,9 +10,6 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use rootbook_admin::segments::Entries;
 use rootbook_admin::store::if_founded;
-use rootbook_archive::{
-    BackupEditions, Command, Copier, History, HistoryError, Kept, Layer, Level, Life, Name, Policy,
-};
 use rootbook_client::folder::Platform;
 use rootbook_feed::{Batch, FeedClient, Sources};
 use rootbook_io::Host;
@@ -20,6 +17,9 @@ use rootbook_migrate::Source;
 use rootbook_objects::Objects;
 use rootbook_protocol::{
     BatchId, BatchNumber, Form, Header, Keyring, Published, Secret, SignedHeader, Trust,
+};
+use rootbook_store::{
+    BackupEditions, Command, Copier, History, HistoryError, Kept, Layer, Level, Life, Name, Policy,
 };
 use tokio::sync::watch;
 use tokio::time::timeout;

@@ -9,13 +9,13 @@ use rayon::prelude::*;
 use rootbook_admin::Cluster;
 use rootbook_admin::config::Config;
 use rootbook_admin::store::DEFAULT_FOLDER;
-use rootbook_archive::{History, HistoryError, Verified};
 use rootbook_follower::auditor::{HISTORY_FOLDER, TOTALS_FILE, check_headers};
 use rootbook_io::{Disk, Inline, ReadOnlyDisk, Retry};
 use rootbook_objects::StoreErrorKind;
 use rootbook_protocol::{BatchNumber, LedgerId, Opening, SignedHeader};
 use rootbook_replica::{ACCEPTED_FILE, AcceptedHeaders, Holder};
 use rootbook_rpc::Role;
+use rootbook_store::{History, HistoryError, Verified};
 use serde::Serialize;
 use tokio::time::timeout;
 

@@ -1,8 +1,8 @@
 //! Finding headers in a store, and the keys that signed them.
 
 use anyhow::{Context, Result};
-use rootbook_archive::{HistoryError, Kept, Owner};
 use rootbook_protocol::{BatchNumber, Header, Keyring, PublicKey, SignedHeader, TrustError};
+use rootbook_store::{HistoryError, Kept, Owner};
 
 /// Its signature is not checked.
 pub async fn header(kept: &Kept, batch: BatchNumber) -> Result<SignedHeader> {

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use rootbook_admin::store::if_founded;
-use rootbook_archive::{Layer, Level, Life, Name, Policy};
 use rootbook_migrate::SHOWN;
+use rootbook_store::{Layer, Level, Life, Name, Policy};
 
 use crate::{Recovery, verify_store};
 

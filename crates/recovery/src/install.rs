@@ -14,7 +14,6 @@ use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::config::Config;
 use rootbook_admin::papers::send_papers;
 use rootbook_admin::segments::owe;
-use rootbook_archive::{HistoryStore, Promised};
 use rootbook_client::submit::Note;
 use rootbook_control::push;
 use rootbook_feed::CosignatureStore;
@@ -25,6 +24,7 @@ use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 use rootbook_signer::Signer;
+use rootbook_store::{HistoryStore, Promised};
 
 use crate::Recovery;
 use crate::chain::Chain;

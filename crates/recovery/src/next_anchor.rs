@@ -7,7 +7,6 @@ mod unstored;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join;
 use rootbook_admin::store::{Anchoring, StoreFlags, StoreSection, if_founded};
-use rootbook_archive::{Copier, History, HistoryError, Name};
 use rootbook_client::status::status;
 use rootbook_control::copy_stored_limit;
 use rootbook_io::reached;
@@ -15,6 +14,7 @@ use rootbook_ledger::{Generation, Past, Slot};
 use rootbook_objects::Location;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Role;
+use rootbook_store::{Copier, History, HistoryError, Name};
 
 pub use self::old_places::OldAnchor;
 use self::old_places::{AnchorState, OldPlaces, StoreState};

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_feed::Archive;
+use rootbook_feed::DeltaCache;
 use rootbook_io::Host;
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_ledger::{Memory, OldLog, Sealed};
@@ -149,7 +149,7 @@ pub async fn salvage_archive(
 ) -> Result<Vec<SignedHeader>> {
     let disk = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
     let host = Host { disk, metrics: Default::default(), ..chain.host.clone() };
-    let old = Archive::open(&host, Default::default()).await?;
+    let old = DeltaCache::open(&host, Default::default()).await?;
     let is_ours = |head: &Header| head.ledger == chain.newest().header().ledger;
     ensure!(old.head().is_none_or(|it| is_ours(it.header())), "it belongs to another ledger");
     while let Ok(next) = old.batch(chain.newest().batch() + 1, Form::Open, None).await

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rootbook_archive::{COPIES, Name};
 use rootbook_objects::{Creation, Objects, StoreError, StoreErrorKind, async_trait};
+use rootbook_store::{COPIES, Name};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Gives {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_admin::store::OWNER;
-use rootbook_archive::{History, HistoryError, Kept};
 use rootbook_client::folder::Platform;
 use rootbook_migrate::{Accepts, Filling, Source, Whose};
 use rootbook_objects::{Access, Location, Objects, Purpose, check_conditions};
 use rootbook_protocol::{LedgerId, Secret, Trust};
+use rootbook_store::{History, HistoryError, Kept};
 
 use crate::files;
 use crate::folder::{self, Folder};

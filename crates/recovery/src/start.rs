@@ -7,10 +7,10 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_admin::config::Machine;
 use rootbook_admin::segments::readers;
-use rootbook_archive::Name;
-use rootbook_feed::{Archive, Batch};
+use rootbook_feed::{Batch, DeltaCache};
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, Header, PROVABLE_ROOTS, Published};
+use rootbook_store::Name;
 
 use crate::chain::{BATCHES_AT_ONCE, Chain};
 
@@ -74,7 +74,7 @@ impl Chain {
                 Some(previous) => batch.header().check_follows(&previous)?,
                 None => ensure!(batch.header() == first.header(), "batch {number} has two headers"),
             }
-            Archive::write_stopped(&*self.host.disk, vec![batch.published.signed], vec![batch])?;
+            DeltaCache::write_stopped(&*self.host.disk, vec![batch.published.signed], vec![batch])?;
         }
         ensure!(previous == Some(*self.newest().header()), "the newest batch has two headers");
         Ok(())
@@ -99,7 +99,7 @@ impl Chain {
                 })?;
                 later = signed.header;
             }
-            Archive::write_stopped(data, group, Vec::new())?;
+            DeltaCache::write_stopped(data, group, Vec::new())?;
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_admin::Cluster;
+use rootbook_engine::SubtreeHasher;
 use rootbook_feed::Batch;
 use rootbook_follower::LastBatches;
 use rootbook_follower::prover::Held;
@@ -22,7 +23,6 @@ use rootbook_protocol::{
     SignedHeader, SliceRange, Slicing, encode_slice,
 };
 use rootbook_rpc::{CallError, Member, Peer, Role, Route};
-use rootbook_store::SubtreeHasher;
 
 use crate::chain::Chain;
 

@@ -1,9 +1,9 @@
 //! Reading all of a store that may be in use, and in the middle of a change of key.
 
 use parking_lot::Mutex;
-use rootbook_archive::{Copier, History, HistoryError, Owner, Unmended, Verified};
 use rootbook_objects::{Location, async_trait};
 use rootbook_protocol::{BatchNumber, Keyring, SignedHeader};
+use rootbook_store::{Copier, History, HistoryError, Owner, Unmended, Verified};
 
 use crate::Recovery;
 use crate::headers::keys_up_to;

@@ -2,10 +2,10 @@
 
 use std::io;
 
+use rootbook_engine::Error;
 use rootbook_feed::Damage;
 use rootbook_io::Disk;
 use rootbook_protocol::SliceRange;
-use rootbook_store::Error;
 
 use crate::follower::{
     OWNER_FILE, check_accepted_log, check_owner_and_blinders, check_sums, read_accepted_log,
@@ -18,7 +18,7 @@ pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
     found.extend(check_owner_and_blinders(data));
     let accepted = AcceptedHeaders::read(data).unwrap_or_default();
     found.extend(check_sums(data, accepted.recent().last().map(|signed| &signed.header)));
-    let segments = rootbook_store::check(&*data.folder(SEGMENTS_FOLDER)?)?;
+    let segments = rootbook_engine::check(&*data.folder(SEGMENTS_FOLDER)?)?;
     found.extend(segments.into_iter().filter_map(on_disk));
     Ok(found)
 }
@@ -73,8 +73,8 @@ pub fn check_complete(data: &dyn Disk, holder: Holder) -> io::Result<Vec<Damage>
     })
 }
 
-fn on_disk(damage: rootbook_store::Damage) -> Option<Damage> {
-    let rootbook_store::Damage::Segment { file, offset, cause, .. } = damage else { return None };
+fn on_disk(damage: rootbook_engine::Damage) -> Option<Damage> {
+    let rootbook_engine::Damage::Segment { file, offset, cause, .. } = damage else { return None };
     Some(in_segment(&file, offset, cause))
 }
 

@@ -4,12 +4,12 @@
 //! shares nothing with the engine. It holds only if the touched paths hash to the signed pre-root
 //! and that second replay still differs. Anything less means that the damage is ours.
 
+use rootbook_engine::Error;
 use rootbook_feed::{Batch, FeedClient};
 use rootbook_hash::Lanes;
 use rootbook_io::Lane;
 use rootbook_protocol::{Blinder, Encoded, Evidence, Finding, Form, Keyring, OpenBooks, Published};
 use rootbook_protocol::{Reader, SliceDispute, SliceHead, SliceWitness, decode_slice};
-use rootbook_store::Error;
 
 use crate::Replica;
 use crate::replay::Mismatch;
@@ -82,7 +82,7 @@ pub(crate) async fn fetch_blinder(
 }
 
 fn dispute<R: StoredRecord>(
-    tree: &rootbook_store::Reader<R>,
+    tree: &rootbook_engine::Reader<R>,
     slice_totals: &SliceTotals,
     before: &Published,
     batch: &Batch,

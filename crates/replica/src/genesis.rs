@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
+use rootbook_engine::{Error, Hashable, Loader, Store};
 use rootbook_io::Disk;
 use rootbook_protocol::{AssetList, BatchNumber, BlindRecord, Blinder, Form, OpenRecord, Path};
 use rootbook_protocol::{SliceSummary, Slicing, Totals};
-use rootbook_store::{Error, Hashable, Loader, Store};
 
 use crate::SEGMENTS_FOLDER;
 use crate::totals::count_in;

@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use rootbook_engine::{Engine, Error, LeafHandle, Log, Reader};
 use rootbook_protocol::{AssetList, BatchNumber, Path};
-use rootbook_store::{Engine, Error, LeafHandle, Log, Reader};
 
 use crate::totals::StoredRecord;
 

@@ -58,7 +58,7 @@ pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
 pub use restore::{RestoreError, SavedBatches};
-pub use rootbook_store::LeafSettings;
+pub use rootbook_engine::LeafSettings;
 pub use segments::{oldest_segment, segment_name};
 pub use settings::{Hashing, Settings};
 pub use stage::{

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, stream};
+use rootbook_engine::{Error, Piece};
 use rootbook_feed::Chunks;
 use rootbook_hash::Lanes;
 use rootbook_io::{Host, Lane, Workers};
@@ -14,7 +15,6 @@ use rootbook_protocol::{
 };
 use rootbook_protocol::{Blinder, LedgerId, SliceHead};
 use rootbook_rpc::Refusal;
-use rootbook_store::{Error, Piece};
 
 use crate::Reader;
 

@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
+use rootbook_engine::Error;
 use rootbook_io::{Counter, Metrics, reached};
 use rootbook_protocol::{AssetList, BatchNumber, Hash, OpenRecord, Path, PathProof, Published};
-use rootbook_store::Error;
 use tokio::sync::watch;
 
 use crate::batch_info::BatchInfo;
@@ -32,7 +32,7 @@ impl<R: StoredRecord> View<R> {
         self.slices.get(slice.checked_sub(self.slices[0].slice())?)
     }
 
-    fn slice(&self, slice: usize) -> Option<&rootbook_store::Reader<R>> {
+    fn slice(&self, slice: usize) -> Option<&rootbook_engine::Reader<R>> {
         self.handle(slice)?.records()
     }
 }
@@ -113,7 +113,7 @@ impl<R: StoredRecord> Reader<R> {
         self.0.view.load().as_ref()?.slices.iter().map(Handle::written_batch).min()
     }
 
-    /// The [row](rootbook_store::Pinned::row) of each slice that it holds, if all have one for `batch`.
+    /// The [row](rootbook_engine::Pinned::row) of each slice that it holds, if all have one for `batch`.
     pub fn cells(&self, batch: BatchNumber) -> Option<Vec<Vec<Hash>>> {
         let view = self.0.view.load_full()?;
         view.slices
@@ -122,7 +122,7 @@ impl<R: StoredRecord> Reader<R> {
             .collect()
     }
 
-    /// For fault tests: see [`rootbook_store::Reader::flip_bit`].
+    /// For fault tests: see [`rootbook_engine::Reader::flip_bit`].
     pub fn flip_bit(&self, path: &Path, levels: usize, bit: usize) {
         let slice = self.newest().map(|newest| newest.info().header().slicing.slice_of(path));
         let view = self.0.view.load();
@@ -131,7 +131,7 @@ impl<R: StoredRecord> Reader<R> {
         }
     }
 
-    pub(crate) fn slice(&self, slice: usize) -> Option<rootbook_store::Reader<R>> {
+    pub(crate) fn slice(&self, slice: usize) -> Option<rootbook_engine::Reader<R>> {
         self.0.view.load().as_ref()?.slice(slice).cloned()
     }
 
@@ -240,7 +240,7 @@ type Walk<R> = (PathProof, Option<R>);
 
 /// A proof whose slice has been found and pinned.
 struct Begun<R> {
-    tree: rootbook_store::Pinned<R>,
+    tree: rootbook_engine::Pinned<R>,
     slice: usize,
     walked: Path,
 }
@@ -280,7 +280,7 @@ impl<R: StoredRecord> Pinned<R> {
             let begun = paths.iter().map(|path| self.begin_if_quick(path));
             let begun = begun.collect::<Result<Vec<_>, _>>()?;
             if begun.len() > 1 {
-                rootbook_store::Pinned::prefetch(begun.iter().map(|it| (&it.tree, &it.walked)));
+                rootbook_engine::Pinned::prefetch(begun.iter().map(|it| (&it.tree, &it.walked)));
             }
             for (path, begun) in paths.iter().zip(&begun) {
                 walks.push(self.finish(path, begun)?);

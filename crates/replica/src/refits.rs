@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use rootbook_engine::Choice;
 use rootbook_protocol::BatchNumber;
-use rootbook_store::Choice;
 use tokio::time::Instant;
 
 #[derive(Default)]

@@ -4,6 +4,7 @@
 
 use std::mem;
 
+use rootbook_engine::{Change, Damage, Error};
 use rootbook_feed::{Batch, ShortSlice};
 use rootbook_hash::Lanes;
 use rootbook_io::Lane;
@@ -11,7 +12,6 @@ use rootbook_io::trace::Meter;
 use rootbook_protocol::{
     Blinder, Digest, Form, Leaf, Path, SliceHead, ValueHash, decode_slice, encode_slice,
 };
-use rootbook_store::{Change, Damage, Error};
 
 use crate::Replica;
 use crate::slice::Slice;

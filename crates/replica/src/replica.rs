@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use rootbook_engine::{Engine, LeafSettings, Store};
 use rootbook_io::Host;
 use rootbook_protocol::{
     AssetList, BatchNumber, OpenRecord, Published, Secret, SignedHeader, SliceRange, SliceSummary,
     Totals,
 };
-use rootbook_store::{Engine, LeafSettings, Store};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -92,7 +92,7 @@ impl<R: StoredRecord> Replica<R> {
         host: Host,
         settings: Settings,
         (published, assets): (Arc<Published>, Arc<AssetList>),
-    ) -> Result<Self, rootbook_store::Error> {
+    ) -> Result<Self, rootbook_engine::Error> {
         let slicing = published.header().slicing;
         let range = settings.slices.unwrap_or(slicing.all());
         let folder = host.disk.folder(SEGMENTS_FOLDER)?;

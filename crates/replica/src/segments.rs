@@ -2,9 +2,9 @@
 
 use std::io;
 
+use rootbook_engine::{Error, Store};
 use rootbook_io::Disk;
 use rootbook_protocol::{BatchNumber, OpenRecord, Slicing};
-use rootbook_store::{Error, Store};
 
 use crate::SEGMENTS_FOLDER;
 

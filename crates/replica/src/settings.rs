@@ -31,7 +31,7 @@ pub struct Settings {
     /// The hashing back end for the tree. By default, the fastest that this processor has.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hashing: Option<Hashing>,
-    pub store: rootbook_store::Settings,
+    pub store: rootbook_engine::Settings,
     /// How many of the store's versions are [spare](Self::with_spare_versions).
     #[serde(skip)]
     pub spare_versions: usize,
@@ -52,7 +52,7 @@ impl Default for Settings {
             upkeep_ms: 250,
             scrub_records_per_s: 100_000,
             hashing: None,
-            store: rootbook_store::Settings::default(),
+            store: rootbook_engine::Settings::default(),
             spare_versions: 0,
             bursts_from_entries: 5_000_000,
         }

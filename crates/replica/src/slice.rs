@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rootbook_engine::{ApplyError, Change, Choice, Engine, Error, Replayed};
 use rootbook_protocol::{AssetList, BatchNumber, Blinder, Path, SliceSummary, Subtree, Totals};
-use rootbook_store::{ApplyError, Change, Choice, Engine, Error, Replayed};
 
 use crate::batch_info::BatchInfo;
 use crate::handle::Handle;
@@ -80,7 +80,7 @@ impl<R: StoredRecord> Slice<R> {
         Ok(Self::new(self.tree.refitted(choice, &self.info.assets)?, totals, self.info))
     }
 
-    fn records(&mut self) -> &mut rootbook_store::Slice<R> {
+    fn records(&mut self) -> &mut rootbook_engine::Slice<R> {
         match &mut self.tree {
             Engine::Records(tree) => tree,
             Engine::Leaves(_) => unreachable!("leaves take only whole records"),
@@ -104,7 +104,7 @@ impl<R: StoredRecord> Slice<R> {
 
     /// Stages the next batch, in which `resolve` gives each path's new record from its place in
     /// `paths` and its old record. Some paths may be
-    /// [`truncated`](rootbook_store::Slice::apply_truncated). Returns what changed.
+    /// [`truncated`](rootbook_engine::Slice::apply_truncated). Returns what changed.
     pub fn stage(
         &mut self,
         assets: &AssetList,

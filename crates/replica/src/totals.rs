@@ -3,9 +3,9 @@
 use std::any::Any;
 use std::sync::Arc;
 
+use rootbook_engine::{Note, NoteParts};
 pub use rootbook_hash::Hashable as StoredRecord;
 use rootbook_protocol::{AssetIndex, Blinder, Digest, Form, Total, Totals};
-use rootbook_store::{Note, NoteParts};
 
 /// In a note, each total has its asset's number. The blinder follows, and whether it is known.
 const BLINDER_PART: u32 = AssetIndex::MAX as u32 + 1;

@@ -1,7 +1,7 @@
 //! Reading whole versions of a slice, and what changed between two.
 
+use rootbook_engine::Error;
 use rootbook_protocol::{BatchNumber, OpenRecord};
-use rootbook_store::Error;
 
 use crate::Reader;
 
@@ -26,7 +26,7 @@ impl Reader {
 }
 
 fn each_record(
-    tree: &rootbook_store::Reader<OpenRecord>,
+    tree: &rootbook_engine::Reader<OpenRecord>,
     batch: BatchNumber,
 ) -> Result<impl Iterator<Item = Result<OpenRecord, Error>> + use<>, Error> {
     Ok(tree.pin(batch)?.records().flat_map(|stretch| match stretch {

@@ -18,7 +18,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use rootbook_archive::Spacing;
+use rootbook_store::Spacing;
 
 use commands::Command;
 pub use commands::{Node, on_every_core};

@@ -46,7 +46,7 @@ impl LogFlag {
 pub fn show_warnings() {
     let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
     let logs = logs.with_env_filter(
-        "rootbook::commands=warn,rootbook_control=warn,rootbook_recovery=warn,rootbook_admin::segments=warn,rootbook_migrate::source=warn,rootbook_archive=warn,rootbook_ledger::anchor::handle=warn",
+        "rootbook::commands=warn,rootbook_control=warn,rootbook_recovery=warn,rootbook_admin::segments=warn,rootbook_migrate::source=warn,rootbook_store=warn,rootbook_ledger::anchor::handle=warn",
     );
     let logs = logs.fmt_fields(on_one_line()).log_internal_errors(false);
     let _already_shown = logs.with_writer(Stderr::detect()).try_init();

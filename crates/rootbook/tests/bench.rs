@@ -341,7 +341,7 @@ async fn a_generator_of_proofs_alone_catches_a_short_window_while_another_server
     fs::rename(&aside, &lasting).unwrap();
 
     // It calls a batch too old only if the store's policy does not keep it.
-    let gap = rootbook_archive::Command::NewRun { last: BatchNumber(0), base: BatchNumber(1000) };
+    let gap = rootbook_store::Command::NewRun { last: BatchNumber(0), base: BatchNumber(1000) };
     cluster.history().unwrap().change(&gap).await.unwrap().unwrap();
     restart_until_refused(&mut nodes, "no longer kept");
     let run = report(bench(&format!("{LIGHT_LOAD} --proofs-only")), 1);

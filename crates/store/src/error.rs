@@ -1,91 +1,123 @@
-//! What can go wrong, by what the caller must do next.
+//! Why history could not be written or read.
 
-use std::io;
+use rootbook_objects::{StoreError, StoreErrorKind};
+use rootbook_protocol::{BatchNumber, SignedHeader};
 
-use rootbook_protocol::BatchNumber;
+use crate::names::Name;
 
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// Load the slice from a snapshot piece.
-    #[error("slice {slice} has no segment")]
-    NoSegment { slice: usize },
-    /// Stop using the slice, and open or load it afresh.
-    #[error(transparent)]
-    Damaged(#[from] Damage),
-    /// Nothing changed in memory, and the disk holds a whole segment or none. Try again later.
-    #[error("the disk failed: {0}")]
-    Io(#[from] io::Error),
-    /// Ask for a batch in the window.
-    #[error("batch {batch} is outside the retained batches, {oldest} to {newest}")]
-    NotRetained { batch: BatchNumber, oldest: BatchNumber, newest: BatchNumber },
-    /// Apply or publish the missing batch first.
-    #[error("batch {received} is out of turn: the next is {expected}")]
-    OutOfTurn { expected: BatchNumber, received: BatchNumber },
-    /// The input is malformed. Refuse it.
-    #[error("record {index} {flaw}")]
-    BadRecord { index: u64, flaw: Flaw },
-    /// Fetch a newer list of assets, or refuse the input.
-    #[error("a record names asset {index}, which is not in the list")]
-    UnknownAsset { index: u16 },
-    /// Open the slice with its records.
-    #[error("paths crowd together too much for a slice of leaves")]
-    Crowded,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Flaw {
-    #[error("repeats a path or is out of order")]
-    Unsorted,
-    #[error("belongs to another slice")]
-    OutsideSlice,
-    #[error("is a delete, which a snapshot cannot hold")]
-    Delete,
-}
-
-/// Stored data that is not what was written.
+/// None of these says that a batch is gone for good. Only [`Policy::run_of`](crate::Policy::run_of)
+/// does.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Damage {
-    #[error("{file} is damaged in the {length} bytes from offset {offset}: {cause}")]
-    Segment { file: String, offset: u64, length: u64, cause: &'static str },
-    #[error("the tree in memory is damaged under the path prefix {prefix}: {cause}")]
-    Memory { prefix: String, cause: &'static str },
-}
-
-/// The cause of a [`Damage::Segment`] whose bytes nobody has seen.
-pub(crate) const UNREAD: &str = "the disk cannot read it";
-
-impl Error {
-    /// Whether the disk gave an error, so that nothing is known to be wrong with what it holds.
-    pub fn is_unread(&self) -> bool {
-        matches!(self, Self::Io(_) | Self::Damaged(Damage::Segment { cause: UNREAD, .. }))
-    }
-}
-
-impl Damage {
-    #[cold]
-    pub(crate) fn in_memory(prefix: impl std::fmt::Display, cause: &'static str) -> Self {
-        Self::Memory { prefix: prefix.to_string(), cause }
-    }
-}
-
-/// Why a batch was not applied. Either way the slice is as it was.
-#[derive(Debug, thiserror::Error)]
-pub enum ApplyError<E> {
-    /// The resolver's answer to the first update, in path order, that it refused.
-    #[error("update {index} was refused: {cause}")]
-    Refused { index: usize, cause: E },
+pub enum HistoryError {
+    /// Try again.
     #[error(transparent)]
-    Store(#[from] Error),
+    Unknown(#[from] StoreError),
+    #[error(
+        "the store has no history. It is the wrong one, was emptied, or awaits `rootbook upgrade`"
+    )]
+    Unfounded,
+    #[error("the store has another ledger's history")]
+    OtherLedger,
+    /// It is not written yet, or was merged or lost since.
+    #[error("the store lacks {0}")]
+    Missing(Name),
+    /// A pack is lost, and no other has what it had of this batch.
+    #[error("the store has lost cosignatures of batch {0}")]
+    LostCosignatures(BatchNumber),
+    /// Writing it again mends it.
+    #[error("the store has no sound copy of {name}: {problem}")]
+    Damaged { name: Name, problem: String },
+    /// Another ledger shares the store, or this one has forked. The signature is not checked.
+    #[error("the store has another header for batch {}", .0.header.batch)]
+    OtherHeader(Box<SignedHeader>),
+    /// Nothing was copied.
+    #[error("the source lacks the copy's {0}, so it was put back, or restored to an earlier state")]
+    Behind(String),
+    /// The copy has its policy, and is of use for all that does not rest on these.
+    #[error("all is copied but {count} of the objects that nothing else can give. First, {first}")]
+    CopiedAllBut { count: usize, first: Box<Self> },
+    /// Somebody who is silent may know of a hold that the store has lost.
+    #[error("{0}")]
+    Unheard(String),
+    /// What was passed in, or put together from sound objects, is not what the header binds.
+    #[error("{0} does not match the signed header")]
+    Mismatch(String),
 }
 
-impl<E> From<Damage> for ApplyError<E> {
-    fn from(damage: Damage) -> Self {
-        Self::Store(damage.into())
+impl HistoryError {
+    pub(crate) fn damaged(name: Name, problem: impl ToString) -> Self {
+        Self::Damaged { name, problem: problem.to_string() }
+    }
+
+    /// Whether one object keeps failing in a store that answers. It may yet be sound.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Unknown(error) if error.kind == StoreErrorKind::Unreadable)
+    }
+
+    /// Whether a reader should look for the same history in another object.
+    pub fn calls_for_another_copy(&self) -> bool {
+        self.is_of_one_object() || self.is_unreadable()
+    }
+
+    /// Whether it is worth making the object again. That removes and replaces nothing.
+    pub(crate) fn calls_for_mending(&self) -> bool {
+        self.is_fault() || self.is_unreadable()
+    }
+
+    /// Whether one object is certainly absent or damaged.
+    pub(crate) fn is_of_one_object(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged { .. })
+    }
+
+    pub(crate) fn missing(&self) -> Option<Name> {
+        match self {
+            Self::Missing(name) => Some(*name),
+            Self::CopiedAllBut { first, .. } => first.missing(),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn object(&self) -> Option<Name> {
+        match self {
+            Self::Missing(name) | Self::Damaged { name, .. } => Some(*name),
+            Self::Unknown(error) => Name::parse(error.object.as_ref()?),
+            _ => None,
+        }
+    }
+
+    /// Whether something in the store is wrong, so that trying again would not help.
+    pub(crate) fn is_fault(&self) -> bool {
+        self.is_of_one_object() || matches!(self, Self::OtherHeader(_) | Self::Mismatch(_))
+    }
+
+    /// The failure to report when a second place was tried too. Damage says more than absence, and
+    /// neither is certain while one place is unknown.
+    pub(crate) fn then(self, second: Self) -> Self {
+        let rank = |failure: &Self| match failure {
+            Self::Missing(_) => 0,
+            Self::Damaged { .. } => 1,
+            _ if failure.is_unreadable() => 2,
+            _ => 3,
+        };
+        if rank(&self) > rank(&second) { self } else { second }
     }
 }
 
-impl From<rootbook_hash::UnknownAsset> for Error {
-    fn from(unknown: rootbook_hash::UnknownAsset) -> Self {
-        Self::UnknownAsset { index: unknown.0 }
+/// Fails if the store's answer shows neither.
+pub fn is_sound<T>(read: Result<T, HistoryError>) -> Result<bool, HistoryError> {
+    match read {
+        Err(failure) if failure.is_fault() => Ok(false),
+        read => read.map(|_| true),
     }
+}
+
+pub(crate) fn unless_missing<T>(found: Result<T, HistoryError>) -> Result<Option<T>, HistoryError> {
+    match found {
+        Err(HistoryError::Missing(_)) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
+pub(crate) fn require(holds: bool, what: impl FnOnce() -> String) -> Result<(), HistoryError> {
+    if holds { Ok(()) } else { Err(HistoryError::Mismatch(what())) }
 }

@@ -1,129 +1,226 @@
-//! The folder of segments, from which slices are opened.
+//! One ledger's objects, and the spare copies that stand in for damaged ones.
 
-use std::io;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use rootbook_hash::{Hashable, Lanes};
-use rootbook_io::Disk;
-use rootbook_protocol::{SliceRange, Slicing};
+use bytes::Bytes;
+use futures::future::join_all;
+use rootbook_objects::{Creation, Objects};
+use rootbook_protocol::{AssetList, Encoded, Header, LedgerId, Slicing};
+use tokio::sync::Semaphore;
 
-use crate::budget::{Budget, Load};
-use crate::leaves::Keeping;
-use crate::overlay::Overlay;
-use crate::prefix::Prefix;
-use crate::segment::{Piece, file_name};
-use crate::{Error, Settings};
+use crate::crew::Crew;
+use crate::error::{HistoryError, require, unless_missing};
+use crate::names::{COPIES, Name};
+use crate::pacing::{Pace, Paced};
+use crate::sharing::{Dealer, Made, Work};
+use crate::spacing::Spacing;
 
-/// Cheap to make and to clone.
+/// They bound memory. A read takes one turn, and one more for each [`BYTES_PER_TURN`].
+const TURNS: u32 = 512;
+const BYTES_PER_TURN: u64 = 1 << 19;
+/// For an object of unknown length.
+const TURNS_FOR_A_WHOLE: u32 = 2;
+
+/// Calls hash and sort on the task that makes them: up to a second at a time when packing, and a
+/// tenth of that for a proof. Keep them off the threads that a root waits for.
 #[derive(Clone)]
-pub struct Store {
-    pub(crate) disk: Arc<dyn Disk>,
+pub struct HistoryStore {
+    pub(crate) objects: Arc<dyn Objects>,
+    /// For a read that must join no queue.
+    pub(crate) unpaced: Arc<dyn Objects>,
+    pub(crate) ledger: LedgerId,
     pub(crate) slicing: Slicing,
-    /// How many slices share the memory.
-    pub(crate) slices_held: u64,
-    pub(crate) first_slice: usize,
-    pub(crate) settings: Settings,
-    pub(crate) keeping: Option<Arc<Keeping>>,
-    pub(crate) lanes: Lanes,
-    pub(crate) overlay_bytes: Arc<AtomicU64>,
-    /// In changes, as the owner has last [fitted](crate::Backlog::fit) it.
-    pub(crate) longest_cycle: Arc<AtomicU64>,
+    pub(crate) part_versions: u64,
+    /// Takes the parts of its layers off the caller's task.
+    pub(crate) crew: Option<Crew>,
+    /// Gives them to keeper nodes instead, where there are any.
+    pub(crate) dealer: Option<Arc<Dealer>>,
+    turns: Arc<Semaphore>,
 }
 
-impl Store {
-    /// A store in a folder of its own, for a node that holds the slices `held`.
-    pub fn new(
-        disk: Arc<dyn Disk>,
+/// Which copy has the bytes, and whether this call wrote it.
+pub(crate) struct Put {
+    pub copy: u8,
+    pub creation: Creation,
+}
+
+/// One copy of an object.
+#[derive(Clone, Copy)]
+pub struct Stored<'a> {
+    store: &'a HistoryStore,
+    name: Name,
+    copy: u8,
+}
+
+impl Stored<'_> {
+    pub async fn whole(self) -> Result<Bytes, HistoryError> {
+        let _turn = self.store.turns.acquire_many(TURNS_FOR_A_WHOLE).await;
+        let found = self.store.objects.read(&self.name.of_copy(self.copy)).await?;
+        found.ok_or(HistoryError::Missing(self.name))
+    }
+
+    /// Shorter than `range` if the object is.
+    pub async fn range(self, range: Range<u64>) -> Result<Bytes, HistoryError> {
+        let turns = (1 + (range.end - range.start) / BYTES_PER_TURN).min(TURNS.into());
+        let _turns = self.store.turns.acquire_many(turns as u32).await;
+        let found = self.store.objects.read_range(&self.name.of_copy(self.copy), range).await?;
+        found.ok_or(HistoryError::Missing(self.name))
+    }
+
+    pub fn damaged(self, problem: impl ToString) -> HistoryError {
+        HistoryError::damaged(self.name, problem)
+    }
+}
+
+/// What `read` makes of the copy `first`, or failing that of another.
+pub(crate) async fn any_copy<T, F>(first: u8, read: impl Fn(u8) -> F) -> Result<T, HistoryError>
+where
+    F: Future<Output = Result<T, HistoryError>>,
+{
+    let mut failure = match read(first).await {
+        Err(failure) if failure.calls_for_another_copy() => failure,
+        answer => return answer,
+    };
+    for answer in join_all((1..COPIES).map(|step| read((first + step) % COPIES))).await {
+        match answer {
+            Ok(found) => return Ok(found),
+            Err(next) if failure.calls_for_another_copy() => failure = failure.then(next),
+            Err(_) => {}
+        }
+    }
+    Err(failure)
+}
+
+impl HistoryStore {
+    pub fn new(objects: Arc<dyn Objects>, ledger: LedgerId, slicing: Slicing) -> Self {
+        Self::at_pace(objects, ledger, slicing, Pace::Brisk)
+    }
+
+    pub fn at_pace(
+        objects: Arc<dyn Objects>,
+        ledger: LedgerId,
         slicing: Slicing,
-        held: SliceRange,
-        settings: Settings,
+        pace: Pace,
     ) -> Self {
-        let slices_held = held.slices().count() as u64;
+        let paced = Arc::new(Paced::new(objects.clone(), pace));
+        Self { unpaced: objects, ..Self::over_paced(paced, ledger, slicing) }
+    }
+
+    /// For `objects` whose reads are [paced](Paced) already.
+    pub(crate) fn over_paced(
+        objects: Arc<dyn Objects>,
+        ledger: LedgerId,
+        slicing: Slicing,
+    ) -> Self {
+        let turns = Arc::new(Semaphore::new(TURNS as usize));
         Self {
-            disk,
+            unpaced: objects.clone(),
+            objects,
+            ledger,
             slicing,
-            slices_held,
-            first_slice: held.first(),
-            settings,
-            keeping: None,
-            lanes: Lanes::fastest(),
-            overlay_bytes: Arc::default(),
-            longest_cycle: Arc::new(u64::MAX.into()),
+            part_versions: Spacing::current().part_versions,
+            crew: None,
+            dealer: None,
+            turns,
         }
     }
 
-    /// The name of a slice's segment in the store's folder.
-    pub fn file_name(slice: usize) -> String {
-        file_name(slice)
+    /// Cuts the layers that it writes into smaller parts, as a test needs. Readers go by manifests,
+    /// but two writers that differ in this would use up each other's spare names.
+    #[must_use]
+    pub fn with_parts_of(self, part_versions: u64) -> Self {
+        assert!((1..=Spacing::USUAL.part_versions).contains(&part_versions));
+        Self { part_versions, ..self }
     }
 
-    /// The same store on another hashing back end.
-    pub fn with_lanes(self, lanes: Lanes) -> Self {
-        Self { lanes, ..self }
-    }
-
-    /// A slice's segment, with only its framing read so far. It tells the batch at which
-    /// [`Self::open`] would land, and reads records without building a tree.
-    pub fn piece<R: Hashable>(&self, slice: usize) -> Result<Piece<R>, Error> {
-        let file = self.disk.open(&file_name(slice)).map_err(|error| match error.kind() {
-            io::ErrorKind::NotFound => Error::NoSegment { slice },
-            _ => Error::Io(error),
-        })?;
-        Piece::open(file, self.slicing, slice)
-    }
-
-    /// A slice at batch 0, which earlier releases kept under a second name until they had pinned it.
-    pub fn genesis<R: Hashable>(&self, slice: usize) -> Result<Option<Piece<R>>, Error> {
-        match self.disk.open(&genesis_name(slice)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => Piece::open(file?, self.slicing, slice).map(Some),
-        }
-    }
-
-    /// The memory for changes that are not yet compacted, in all the slices opened from it and its
-    /// clones.
-    pub fn overlay_bytes(&self) -> u64 {
-        self.overlay_bytes.load(Ordering::Relaxed)
-    }
-
-    pub(crate) fn changes_in_a_cycle(&self, budget: Budget) -> u64 {
-        budget.changes_in_a_cycle.min(self.longest_cycle.load(Ordering::Relaxed))
-    }
-
-    pub(crate) fn prefix(&self, slice: usize) -> Prefix {
-        Prefix::of_slice(self.slicing, slice)
-    }
-
-    /// The budget for a slice of `count` entries, if it may keep a tree of so many `levels`. The slack
-    /// keeps a slice that hovers at one size from going back and forth.
-    pub(crate) fn budget_with_levels<R: Hashable>(
+    /// Makes sure that some copy has `bytes`, durably. `judge` says whether other bytes under the name
+    /// do as well, and fails if they are worse than damage.
+    pub(crate) async fn put_unless(
         &self,
-        count: u64,
-        levels: u32,
-    ) -> Option<Budget> {
-        let near = [count, count / 8 * 7, count / 2 * 3].map(|it| self.budget::<R>(it));
-        let budget = near.into_iter().find(|budget| budget.levels == levels)?;
-        Some(Budget { entries: count, ..budget })
+        name: Name,
+        bytes: Bytes,
+        judge: impl Fn(&[u8]) -> Result<bool, HistoryError>,
+    ) -> Result<Put, HistoryError> {
+        let mut failure =
+            HistoryError::damaged(name, "its spare names are used up. Remove its copies");
+        for copy in 0..COPIES {
+            let found = match self.objects.create(&name.of_copy(copy), bytes.clone()).await {
+                Ok(Creation::Created) => return Ok(Put { copy, creation: Creation::Created }),
+                Ok(Creation::Taken) => Stored { store: self, name, copy }.whole().await,
+                Err(error) => Err(error.into()),
+            };
+            match found {
+                Ok(found) if found == bytes || judge(&found)? => {
+                    return Ok(Put { copy, creation: Creation::Taken });
+                }
+                Ok(_) => {}
+                Err(next) if next.is_unreadable() => failure = next,
+                Err(other) => return Err(other),
+            }
+        }
+        Err(failure)
     }
 
-    /// The budget for a slice of `count` entries, taking the others to be as large.
-    pub(crate) fn budget<R: Hashable>(&self, count: u64) -> Budget {
-        let (memory_mib, slices) = self.left_for_records::<R>(count);
-        let share = |batch: u64| (batch * slices).div_ceil(self.slicing.count() as u64);
-        let largest_batch = self.settings.largest_batch.min(u32::MAX.into());
-        let load = Load {
-            slices,
-            entries: count * slices,
-            record_bytes: R::BYTES as u64,
-            change_bytes: Overlay::<R>::CHANGE_BYTES as u64,
-            usual_batch: share(largest_batch.min(self.settings.usual_batch)),
-            largest_batch: share(largest_batch),
-        };
-        Budget::new(&Settings { memory_mib, ..self.settings.clone() }, load)
+    pub(crate) async fn put(&self, name: Name, bytes: Bytes) -> Result<u8, HistoryError> {
+        self.put_unless(name, bytes, |_| Ok(false)).await.map(|put| put.copy)
     }
-}
 
-fn genesis_name(slice: usize) -> String {
-    format!("{}.genesis", file_name(slice))
+    pub(crate) async fn get<'a, T, F>(
+        &'a self,
+        name: Name,
+        first: u8,
+        read: impl Fn(Stored<'a>) -> F,
+    ) -> Result<T, HistoryError>
+    where
+        F: Future<Output = Result<T, HistoryError>>,
+    {
+        any_copy(first, |copy| read(Stored { store: self, name, copy })).await
+    }
+
+    /// Has keeper nodes do all of `work`, on a layer whose parts are of `part_depth`, if they can.
+    pub(crate) async fn deal(
+        &self,
+        work: Work,
+        header: &Header,
+        part_depth: usize,
+    ) -> Option<Made> {
+        self.dealer.as_ref()?.deal(work, header, part_depth.min(self.slicing.bits())).await
+    }
+
+    /// Whether any copy is there, sound or not.
+    pub async fn has(&self, name: Name) -> Result<bool, HistoryError> {
+        match unless_missing(self.get(name, 0, |stored| stored.range(0..1)).await) {
+            Err(failure) if failure.is_unreadable() => Ok(true),
+            found => Ok(found?.is_some()),
+        }
+    }
+
+    pub fn slicing(&self) -> Slicing {
+        self.slicing
+    }
+
+    /// Must be done before the first batch or snapshot that has this list counts as stored.
+    pub async fn put_assets(
+        &self,
+        header: &Header,
+        assets: &AssetList,
+    ) -> Result<(), HistoryError> {
+        require(assets.digest() == header.assets, || "the asset list".into())?;
+        self.put_asset_list(header.asset_count, assets).await
+    }
+
+    /// The same, for a caller that knows the list to be the ledger's first `count`.
+    pub async fn put_asset_list(&self, count: u32, assets: &AssetList) -> Result<(), HistoryError> {
+        self.put(Name::Assets(count), assets.encode().into()).await.map(drop)
+    }
+
+    pub async fn assets(&self, header: &Header) -> Result<AssetList, HistoryError> {
+        self.get(Name::Assets(header.asset_count), 0, |stored| async move {
+            let list = AssetList::decode(&stored.whole().await?).ok();
+            let signed = list.filter(|list| list.digest() == header.assets);
+            signed.ok_or_else(|| stored.damaged("it is not the list that the header names"))
+        })
+        .await
+    }
 }

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, pending, ready};
 use rootbook_feed::calls::Report;
 use rootbook_feed::{
-    Archive, Chunks, CosignatureStore, FeedClient, FeedError, FeedServer, Pieces, Sources,
+    Chunks, CosignatureStore, DeltaCache, FeedClient, FeedError, FeedServer, Pieces, Sources,
 };
 use rootbook_io::{Host, Listener, MemoryDisk, Network, Stream};
 use rootbook_protocol::{BatchNumber, Encoded, Form, FrameKind};
@@ -164,7 +164,7 @@ pub const REQUESTS: Target = Target {
         let request = [b"\x07auditor", line, headers.as_bytes(), body].concat();
         let reply = block_on(async {
             let host = Host::inline(archived().await);
-            let archive = Archive::open(&host, Default::default()).await.unwrap();
+            let archive = DeltaCache::open(&host, Default::default()).await.unwrap();
             let cosignature_store =
                 CosignatureStore::open(&host, live_trust(), Default::default()).await.unwrap();
             let feed = FeedServer::new(

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use rootbook_feed::{Archive, CosignatureStore};
+use rootbook_engine::{Hashable, Store};
+use rootbook_feed::{CosignatureStore, DeltaCache};
 use rootbook_io::{Disk, Host, MemoryDisk};
 use rootbook_protocol::*;
 use rootbook_protocol::{BatchId, BatchNumber};
@@ -11,7 +12,6 @@ use rootbook_raft::fuzzing::record::{Meaning, Stamp, checksum};
 use rootbook_raft::{LogId, Term};
 use rootbook_replica::Accepted;
 use rootbook_replica::fuzzing::{self as accepted_log, AcceptedLog};
-use rootbook_store::{Hashable, Store};
 use tokio_util::sync::CancellationToken;
 
 use crate::chain::{CHAIN, live_trust};
@@ -150,7 +150,7 @@ pub const SEGMENTS: Target = Target {
         let (disk, mut file) = (MemoryDisk::new(), input.to_vec());
         seal_segment(&mut file);
         disk.replace(SEGMENT, &file).unwrap();
-        let is_whole = rootbook_store::check(&disk).unwrap().is_empty();
+        let is_whole = rootbook_engine::check(&disk).unwrap().is_empty();
         let opened = opens(&disk, |open: &OpenRecord| open.blind(&CHAIN[1].model.assets).unwrap())
             | opens(&disk, |blind: &BlindRecord| *blind);
         assert!(is_whole || !opened, "a damaged segment opens");
@@ -161,8 +161,8 @@ pub const SEGMENTS: Target = Target {
 /// A feed server's disk with the whole chain in its archive.
 pub async fn archived() -> MemoryDisk {
     let disk = MemoryDisk::new();
-    Archive::found(&disk, CHAIN[0].published.clone(), CHAIN[0].model.assets.clone()).unwrap();
-    let archive = Archive::open(&Host::inline(disk.clone()), Default::default()).await.unwrap();
+    DeltaCache::found(&disk, CHAIN[0].published.clone(), CHAIN[0].model.assets.clone()).unwrap();
+    let archive = DeltaCache::open(&Host::inline(disk.clone()), Default::default()).await.unwrap();
     archive.append(CHAIN[1].batch()).await.unwrap();
     archive.append(CHAIN[2].batch()).await.unwrap();
     tokio::select! {
@@ -198,7 +198,7 @@ pub const ARCHIVE: Target = Target {
             let disk = archived().await;
             disk.folder("archive").unwrap().replace(&name, &file).unwrap();
             let is_whole = rootbook_feed::check(&disk).unwrap().is_empty();
-            let archive = Archive::open(&Host::inline(disk), Default::default()).await.unwrap();
+            let archive = DeltaCache::open(&Host::inline(disk), Default::default()).await.unwrap();
             let head = archive.head().unwrap().batch();
             let _ = (archive.headers(head, 2).await, archive.headers(BatchNumber(0), 9).await);
             let _ = (archive.header_by_id(BatchId(1003)).await, archive.handovers().await);

@@ -1,6 +1,6 @@
 //! As much of the history's layout as the faults and the checks go by.
 
-use rootbook_archive::Spacing;
+use rootbook_store::Spacing;
 
 pub const BATCHES: &str = "recent/batches/";
 pub const BLOCKS: &str = "recent/small-blocks/";

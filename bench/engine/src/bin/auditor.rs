@@ -14,12 +14,12 @@ use anyhow::{Result, ensure};
 use bench_harness::measure::{Cost, memory_mb, percentile, thread_cpu};
 use bench_harness::traffic::scramble;
 use clap::Parser;
+use rootbook_engine::{Choice, Compactor, Engine, LeafSettings, Merger, Settings, Store, Unlogged};
 use rootbook_hash::{Hashable, Lanes};
 use rootbook_io::{Lane, OsDisk, SystemEntropy, Threads, Workers};
 use rootbook_protocol::{
     Amount, AssetList, BatchNumber, BlindRecord, OpenRecord, Path, Slicing, Tag, ValueHash,
 };
-use rootbook_store::{Choice, Compactor, Engine, LeafSettings, Merger, Settings, Store, Unlogged};
 use serde_json::json;
 
 const ASSETS: u64 = 200;

@@ -20,9 +20,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use rootbook_books::{Dump, Input, Loading, Sorted};
+use rootbook_engine::SubtreeHasher;
 use rootbook_history::Past;
 use rootbook_protocol::{BatchId, BatchNumber, Header, Published, Root, Secret, Subtree, TopTree};
-use rootbook_store::SubtreeHasher;
 use tokio::task::spawn_blocking;
 
 use self::compare::Comparison;

@@ -1,7 +1,7 @@
 //! Telling a store that has a history from one that has none yet.
 
 use anyhow::Result;
-use rootbook_archive::{History, HistoryError, Kept};
+use rootbook_store::{History, HistoryError, Kept};
 
 use crate::Cluster;
 

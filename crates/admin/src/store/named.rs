@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::executor::block_on;
-use rootbook_archive::History;
 use rootbook_io::{Inline, ReadOnlyDisk};
 use rootbook_ledger::{Anchor, AnchorError, Slot, Tip};
 use rootbook_objects::Location;
 use rootbook_rpc::Role;
+use rootbook_store::History;
 use serde::Deserialize;
 
 use super::{

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_archive::History;
 use rootbook_io::{Retry, Workers, reached};
 use rootbook_ledger::{Anchor, AnchorId, Generation, Past};
 use rootbook_objects::{Access, Location, Objects, Patient, Purpose, StoreError, StoreErrorKind};
 use rootbook_protocol::{Digest, LedgerId};
+use rootbook_store::History;
 use tokio::time::timeout;
 
 use super::leaving::{UntilLeft, is_left, mark_name};

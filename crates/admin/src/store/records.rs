@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_archive::{Document, HistoryStore, Name};
 use rootbook_client::folder::Records;
 use rootbook_feed::SHUT_OUT_MARK;
 use rootbook_objects::{Creation, Objects, Patient};
 use rootbook_protocol::{BatchNumber, Digest};
 use rootbook_rpc::SignedRecord;
+use rootbook_store::{Document, HistoryStore, Name};
 use tokio::sync::Mutex;
 
 #[derive(Clone)]

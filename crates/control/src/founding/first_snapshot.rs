@@ -3,9 +3,9 @@
 use std::io;
 
 use anyhow::Result;
-use rootbook_archive::{History, Life, Policy, Prefix, Run, Snapshot, WrittenPart};
 use rootbook_books::{Error, Passes, Runs, finest_slicing};
 use rootbook_protocol::{AssetList, BatchNumber, Published, Secret, Slicing};
+use rootbook_store::{History, Life, Policy, Prefix, Run, Snapshot, WrittenPart};
 use tokio::runtime::Runtime;
 
 /// Each holds a part of the snapshot, which takes up to 250 MB while it is hashed and written.

@@ -8,7 +8,6 @@ use futures::future::join_all;
 use rootbook_admin::Way;
 use rootbook_admin::cluster::{EXCHANGE, ISSUER, OFFLINE};
 use rootbook_admin::own_keys::NextSigningKey;
-use rootbook_archive::Document;
 use rootbook_client::folder::SignedRoster;
 use rootbook_io::Retry;
 use rootbook_ledger::Status;
@@ -16,6 +15,7 @@ use rootbook_protocol::{BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{Peer, Role, Route};
 use rootbook_signer::Signer;
+use rootbook_store::Document;
 use tokio::time::timeout;
 
 use crate::folder::{Folder, Purpose, TRUST, read_trust};

@@ -8,13 +8,13 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_admin::identity::form_of;
 use rootbook_admin::services::Demands;
-use rootbook_archive::{Cosigner, Coverage};
 use rootbook_client::status::status;
 use rootbook_feed::Standby;
 use rootbook_feed::calls::{deltas_of, evidence_on_disk, evidence_on_disk_or_stored, uncosigned};
 use rootbook_io::Retry;
 use rootbook_protocol::{BatchNumber, PublicKey};
 use rootbook_rpc::{Member, Peer, Role, Transport};
+use rootbook_store::{Cosigner, Coverage};
 
 /// A feed server sees a pack some seconds after its cosignatures stop coming.
 const PACKING_PATIENCE: Duration = Duration::from_secs(10);

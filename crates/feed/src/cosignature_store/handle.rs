@@ -4,16 +4,16 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_archive::{CosignedRun, Cosigner, Coverage, History};
 use rootbook_io::{Disk, Host, Lane, Metrics, Turns, Workers};
 use rootbook_protocol::{BatchNumber, Cosignature, Header, PublicKey, Trust};
 use rootbook_rpc::Transport;
+use rootbook_store::{CosignedRun, Cosigner, Coverage, History};
 use tokio::sync::watch;
 
 use super::held::{Held, NoRoom, Room};
 use super::{Due, file};
 use crate::calls::MAX_COSIGNATURES;
-use crate::{Archive, CosignatureStoreSettings, LiveTrust};
+use crate::{CosignatureStoreSettings, DeltaCache, LiveTrust};
 
 /// An auditor can sign any batch number. If a feed server is further behind than this, half an hour
 /// at full rate, the one that its auditors read has their cosignatures.
@@ -35,7 +35,7 @@ pub enum Unaccepted {
 /// What only a feed server has.
 #[derive(Clone)]
 pub struct Beside {
-    pub archive: Archive,
+    pub archive: DeltaCache,
     pub history: History,
     pub transport: Transport,
 }

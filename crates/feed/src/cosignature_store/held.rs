@@ -1,7 +1,7 @@
 //! All the cosignatures in memory, and which of them the log lacks.
 
-use rootbook_archive::Coverage;
 use rootbook_protocol::{BatchNumber, Cosignature};
+use rootbook_store::Coverage;
 
 use super::outbox::Outbox;
 use super::window::Window;

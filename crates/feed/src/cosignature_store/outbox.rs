@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rootbook_archive::Name;
 use rootbook_protocol::{BatchNumber, Cosignature, PublicKey};
+use rootbook_store::Name;
 use tokio::time::Instant;
 
 use super::window::PER_AUDITOR_AND_BATCH;

@@ -4,9 +4,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_archive::{HistoryError, Kept, Name};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::Cosignature;
+use rootbook_store::{HistoryError, Kept, Name};
 use tokio::time::sleep;
 
 use super::CosignatureStore;

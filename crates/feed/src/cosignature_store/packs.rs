@@ -7,10 +7,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_archive::{Cosigned, Cosigner, Coverage, Document, HistoryError, Kept, Name};
 use rootbook_io::Retry;
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, PROVABLE_ROOTS, PublicKey};
 use rootbook_rpc::Refusal;
+use rootbook_store::{Cosigned, Cosigner, Coverage, Document, HistoryError, Kept, Name};
 use tokio::time::{sleep, timeout};
 
 use super::CosignatureStore;

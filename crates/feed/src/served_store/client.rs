@@ -9,9 +9,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
 use parking_lot::Mutex;
-use rootbook_archive::Name;
 use rootbook_objects::{Creation, Objects, StoreError, StoreErrorKind, async_trait, check_name};
 use rootbook_rpc::{Call, CallError, Peer, Reply, Role, Route, StatusCode, Transport};
+use rootbook_store::Name;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::inbox::Inbox;
 use crate::evidence_files::FOLDER;
-use crate::{Archive, CosignatureStore};
+use crate::{CosignatureStore, DeltaCache};
 
 /// For new evidence, a new trust file or a removed file to take effect.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -47,7 +47,7 @@ pub(super) struct Standing(watch::Receiver<Vec<Accusation>>);
 
 struct Judge {
     inbox: Arc<Inbox>,
-    archive: Archive,
+    archive: DeltaCache,
     cosignatures: CosignatureStore,
     /// What the verdicts were reached under.
     keys: Option<(Arc<Trust>, Vec<SignedHeader>)>,
@@ -57,7 +57,7 @@ struct Judge {
 impl Accusations {
     pub(super) fn start(
         inbox: Arc<Inbox>,
-        archive: Archive,
+        archive: DeltaCache,
         cosignatures: CosignatureStore,
     ) -> Self {
         let judge = Judge { inbox, archive, cosignatures, keys: None, verdicts: BTreeMap::new() };

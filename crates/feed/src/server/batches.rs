@@ -15,8 +15,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::precedence::Precedence;
-use crate::archive::{Held, Unfetched, Unstored, Wanted};
-use crate::{Archive, FeedClient, FeedError, ReadError, Sources};
+use crate::delta_cache::{Held, Unfetched, Unstored, Wanted};
+use crate::{DeltaCache, FeedClient, FeedError, ReadError, Sources};
 
 /// Old batches that are being fetched, or wait for their turn.
 const MOST_FETCHES: usize = 1024;
@@ -54,7 +54,7 @@ pub(super) enum Lack {
 }
 
 pub(super) struct BatchSource {
-    pub(super) archive: Archive,
+    pub(super) archive: DeltaCache,
     pub(super) precedence: Precedence,
     upstream: Option<FeedClient>,
     fetches: Mutex<Fetches>,
@@ -84,7 +84,7 @@ impl Fetches {
 }
 
 impl BatchSource {
-    pub(super) fn new(archive: Archive, upstream: Option<FeedClient>) -> Self {
+    pub(super) fn new(archive: DeltaCache, upstream: Option<FeedClient>) -> Self {
         Self {
             archive,
             precedence: Precedence::default(),

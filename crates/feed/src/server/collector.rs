@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use rootbook_archive::{EvidenceFile, HistoryError, Name};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, Encoded, Evidence};
 use rootbook_rpc::{CallError, Peer, Refusal, Role};
+use rootbook_store::{EvidenceFile, HistoryError, Name};
 use tokio::time::{Instant, sleep};
 
 use super::FeedServer;

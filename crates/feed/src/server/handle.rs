@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rootbook_archive::CosignedRun;
 use rootbook_io::Host;
 use rootbook_protocol::{Encoded, Evidence};
 use rootbook_rpc::Refusal;
+use rootbook_store::CosignedRun;
 use tokio_util::sync::CancellationToken;
 
 use super::Pieces;
@@ -18,7 +18,7 @@ use super::latencies::Latencies;
 use super::obstacles::Obstacles;
 use super::turns::Turns;
 use crate::evidence_files::member_of;
-use crate::{Archive, CosignatureStore, FeedClient, LEAVE_FREE_BYTES, ServerSettings};
+use crate::{CosignatureStore, DeltaCache, FeedClient, LEAVE_FREE_BYTES, ServerSettings};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -45,7 +45,7 @@ impl FeedServer {
     /// Serves what `archive` and its store have.
     pub fn new(
         host: &Host,
-        archive: Archive,
+        archive: DeltaCache,
         cosignatures: CosignatureStore,
         pieces: Arc<dyn Pieces>,
         settings: ServerSettings,
@@ -56,7 +56,7 @@ impl FeedServer {
     /// Also asks `upstream` for the older batches that those lack.
     pub(crate) fn relaying(
         host: &Host,
-        archive: Archive,
+        archive: DeltaCache,
         upstream: FeedClient,
         cosignatures: CosignatureStore,
         pieces: Arc<dyn Pieces>,

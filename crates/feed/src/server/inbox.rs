@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rootbook_archive::History;
 use rootbook_io::{Disk, Host, Lane, Workers};
 use rootbook_protocol::{Encoded, Evidence};
 use rootbook_rpc::{Refusal, Request, StatusCode, declared_bytes, read_body};
+use rootbook_store::History;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::recent::{AuditorTime, Recent, RecentRoot};
-use crate::{Ages, Archive, CosignatureStore};
+use crate::{Ages, CosignatureStore, DeltaCache};
 
 const ROOTS_SHOWN: usize = 20;
 /// Cosignatures that came before their batch did. Past this many the oldest go untimed.
@@ -51,7 +51,7 @@ struct Timing {
 }
 
 impl Latencies {
-    pub(super) fn start(host: &Host, archive: Archive, cosignatures: CosignatureStore) -> Self {
+    pub(super) fn start(host: &Host, archive: DeltaCache, cosignatures: CosignatureStore) -> Self {
         let help = "From a batch's arrival here until that of an auditor's cosignature";
         let between = "From one batch's arrival here to the next one's";
         let timings = Arc::new(Mutex::new(Timings {
@@ -108,7 +108,7 @@ impl Latencies {
 }
 
 async fn watch(
-    archive: Archive,
+    archive: DeltaCache,
     held: BatchNumber,
     cosignatures: CosignatureStore,
     timings: Arc<Mutex<Timings>>,

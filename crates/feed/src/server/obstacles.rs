@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_archive::{HistoryError, Prefix, is_sound};
+use rootbook_store::{HistoryError, Prefix, is_sound};
 use tokio::time::Instant;
 
 /// A proof server holds no root from before its pieces, so the object first has this long to be mended.

@@ -14,10 +14,10 @@ use super::handle::Shared;
 use super::stored_pieces::stored_piece;
 use super::streams::Manner;
 use super::{FeedServer, streams, unreadable};
-use crate::archive::Wanted;
 use crate::calls::{CACHED_ONLY, Cosigner, MAX_COSIGNATURES, MAX_GAPS, TracedReport};
 use crate::calls::{WANTS_COSIGNATURES, joined};
 use crate::cosignature_store::Due;
+use crate::delta_cache::Wanted;
 use crate::frames::Extra;
 use crate::{Chunks, MAX_HEADERS, Unaccepted};
 

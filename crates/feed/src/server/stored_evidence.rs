@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rootbook_archive::{Document, History, HistoryError, Name};
+use rootbook_store::{Document, History, HistoryError, Name};
 use tokio::sync::Mutex;
 
 pub(super) struct StoredEvidence {

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::ready;
 use futures::{StreamExt, TryFutureExt, stream};
-use rootbook_archive::{HistoryError, Kept, PastBatch, Prefix};
 use rootbook_io::{Lane, Workers, drive};
 use rootbook_protocol::{BatchNumber, Encoded, Form, Record, SliceHead};
 use rootbook_rpc::Refusal;
+use rootbook_store::{HistoryError, Kept, PastBatch, Prefix};
 
 use super::obstacles::{Obstacles, is_obstacle};
-use crate::{Archive, Chunks};
+use crate::{Chunks, DeltaCache};
 
 /// A chunk takes about 20 MB while it is made.
 const CHUNK_ENTRIES: u64 = 100_000;
@@ -23,7 +23,7 @@ const CHUNK_ENTRIES: u64 = 100_000;
 /// Only a reader that `may_skip` is led past lasting damage, to a later batch or else to `None`. An
 /// auditor would never cosign the batches between, even once the object is put back.
 pub async fn stored_piece(
-    archive: &Archive,
+    archive: &DeltaCache,
     obstacles: &Arc<Obstacles>,
     form: Form,
     slice: usize,

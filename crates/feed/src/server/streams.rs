@@ -17,11 +17,11 @@ use super::accusations::Standing;
 use super::batches::{BatchSource, Lack, Reach};
 use super::pace::{Turn, paced};
 use super::turns::Place;
-use crate::archive::{Held, Wanted};
 use crate::calls::joined;
+use crate::delta_cache::{Held, Wanted};
 use crate::frames::{Extra, frame, head_frame};
 use crate::short::MAX_SHORT_BYTES;
-use crate::{Archive, Chunks, CosignatureStore, Inserts};
+use crate::{Chunks, CosignatureStore, DeltaCache, Inserts};
 
 /// Slices derived ahead of the one being sent.
 const SLICES_AHEAD: usize = 8;
@@ -184,7 +184,7 @@ fn slices(
 }
 
 /// The newest batch's number: now, whenever it changes, and as a heartbeat.
-pub(super) fn heads(archive: &Archive, heartbeat: Duration) -> Chunks {
+pub(super) fn heads(archive: &DeltaCache, heartbeat: Duration) -> Chunks {
     let mut head = archive.watch_head();
     head.mark_changed();
     let next = stream::unfold(head, move |mut head| async move {

@@ -10,8 +10,8 @@ use crate::support::*;
 async fn a_batch_is_readable_before_it_is_written() {
     let (chain, disk) = (Chain::new(BatchNumber(1)), MemoryDisk::new());
     let genesis = chain.batch(BatchNumber(0));
-    Archive::found(&disk, (*genesis.published).clone(), (*genesis.assets).clone()).unwrap();
-    let archive = Archive::open(&Host::inline(disk.clone()), Default::default()).await.unwrap();
+    DeltaCache::found(&disk, (*genesis.published).clone(), (*genesis.assets).clone()).unwrap();
+    let archive = DeltaCache::open(&Host::inline(disk.clone()), Default::default()).await.unwrap();
 
     let calls = disk.calls();
     archive.append(chain.batch(BatchNumber(1))).await.unwrap();
@@ -57,7 +57,7 @@ async fn deltas_go_by_size_but_never_past_the_floor_and_headers_stay() {
     let chain = Chain::new(BatchNumber(20));
     let each = chain.batch(BatchNumber(20)).bytes();
     for (keep_bytes, oldest) in [(each * 11 / 2, 16), (1, 20)] {
-        let settings = ArchiveSettings { keep_bytes, cache_bytes: 0, ..Default::default() };
+        let settings = DeltaCacheSettings { keep_bytes, cache_bytes: 0, ..Default::default() };
         let disk = MemoryDisk::new();
         let kept = Kept::open(&disk, settings).await.unwrap();
         kept.add(&chain, BatchNumber(0)..=BatchNumber(20)).await;
@@ -79,7 +79,7 @@ async fn deltas_go_by_size_but_never_past_the_floor_and_headers_stay() {
 #[tokio::test(start_paused = true)]
 async fn a_pruned_batch_is_not_served_from_the_cache() {
     let chain = Chain::new(BatchNumber(9));
-    let settings = ArchiveSettings { keep_bytes: 1, ..Default::default() };
+    let settings = DeltaCacheSettings { keep_bytes: 1, ..Default::default() };
     let kept = Kept::open(&MemoryDisk::new(), settings).await.unwrap();
     kept.add(&chain, BatchNumber(0)..=BatchNumber(9)).await;
     kept.archive.set_floor(BatchNumber(5));
@@ -221,7 +221,7 @@ async fn a_newest_batch_that_could_not_be_read_at_the_start_is_read_again() {
 }
 
 /// The batches up to `newest` whose headers the archive cannot give.
-async fn lacking_headers(archive: &Archive, newest: BatchNumber) -> Vec<u64> {
+async fn lacking_headers(archive: &DeltaCache, newest: BatchNumber) -> Vec<u64> {
     let mut lacking = Vec::new();
     for batch in BatchNumber::GENESIS.through(newest) {
         lacking.extend(archive.header(batch).await.is_err().then_some(batch.0));

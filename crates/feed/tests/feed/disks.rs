@@ -14,7 +14,7 @@ const NEWEST: BatchNumber = BatchNumber(6);
 
 /// Appends in groups of one, two and four, and gives what the archive called durable.
 async fn write_chain(disk: &MemoryDisk, chain: &Chain) -> Option<BatchNumber> {
-    let settings = ArchiveSettings { keep_bytes: 1, ..Default::default() };
+    let settings = DeltaCacheSettings { keep_bytes: 1, ..Default::default() };
     let kept = Kept::open(disk, settings).await.ok()?;
     kept.archive.set_floor(BatchNumber(2));
     for batch in 0..=NEWEST.0 {
@@ -119,7 +119,7 @@ async fn every_call_fails_in_every_way() {
 #[tokio::test(start_paused = true)]
 async fn a_full_disk_bounds_the_backlog_says_why_and_heals() {
     let (chain, disk) = (Chain::new(BatchNumber(20)), MemoryDisk::new());
-    let settings = ArchiveSettings { backlog_bytes: 5000, ..Default::default() };
+    let settings = DeltaCacheSettings { backlog_bytes: 5000, ..Default::default() };
     let kept = Kept::open(&disk, settings).await.unwrap();
     kept.add(&chain, BatchNumber(0)..=BatchNumber(2)).await;
 
@@ -189,7 +189,7 @@ async fn damage_to_a_header_or_found_at_the_start_is_counted_once() {
         disk.flip_bit(&format!("archive/{file}"), bit);
 
         let host = Host::inline(disk);
-        let archive = Archive::open(&host, Default::default()).await.unwrap();
+        let archive = DeltaCache::open(&host, Default::default()).await.unwrap();
         for _ in 0..2 {
             archive.headers(BatchNumber(0), 10).await.unwrap();
         }
@@ -238,7 +238,7 @@ async fn two_caches_on_a_small_disk_leave_it_room_at_once_and_after_a_restart() 
         let (mut archives, mut writers) = (Vec::new(), tokio::task::JoinSet::new());
         for name in ["one", "two"] {
             let host = Host { disk: disk.folder(name).unwrap(), ..Host::inline(disk.clone()) };
-            let archive = Archive::open(&host, Default::default()).await.unwrap();
+            let archive = DeltaCache::open(&host, Default::default()).await.unwrap();
             archive.set_floor(BatchNumber::MAX);
             archives.push(archive.clone());
             writers.spawn(async move { archive.run(Default::default()).await });

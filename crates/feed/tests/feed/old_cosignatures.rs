@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_archive::{Command, Coverage, History, Kept as Founded, Policy, Run};
 use rootbook_feed::calls::{
     Cosigner, cosignatures_of, post_cosignatures, post_evidence, uncosigned,
 };
@@ -15,6 +14,7 @@ use rootbook_protocol::{
     BatchId, BatchNumber, Cosignature, Digest, Encoded, Evidence, Form, Header,
 };
 use rootbook_rpc::{CallError, NodeStatus, State, StatusCode};
+use rootbook_store::{Command, Coverage, History, Kept as Founded, Policy, Run};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;

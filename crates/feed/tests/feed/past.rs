@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use rootbook_archive::{Layer, Level, Life, Name, Policy, Run};
 use rootbook_feed::*;
 use rootbook_io::{Disk, MemoryDisk};
 use rootbook_objects::{Faults, Reach};
 use rootbook_protocol::{BatchNumber, Blinder, Encoded, Form, Reader, SliceHead};
 use rootbook_rpc::{CallError, NodeStatus, State, StatusCode};
+use rootbook_store::{Layer, Level, Life, Name, Policy, Run};
 use tokio::time::{Instant, timeout};
 
 use crate::support::*;

@@ -25,13 +25,13 @@ use std::future::ready;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use rootbook_archive::History;
 use rootbook_feed::{FeedClient, LiveTrust, ServedStore, Sources};
 use rootbook_io::Host;
 use rootbook_protocol::SigningKey;
 use rootbook_protocol::{BlindRecord, Cosignature, Form, OpenRecord};
 use rootbook_replica::{Accepted, Follower, Reader, StoredRecord};
 use rootbook_rpc::Transport;
+use rootbook_store::History;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 

@@ -1,8 +1,8 @@
 //! An auditor's `[settings]`.
 
-use rootbook_archive::KeeperSettings;
 use rootbook_feed::ClientSettings;
 use rootbook_replica::LeafSettings;
+use rootbook_store::KeeperSettings;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

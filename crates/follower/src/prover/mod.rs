@@ -49,13 +49,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{Either, ready};
-use rootbook_archive::History;
 use rootbook_feed::seen::answer_rollback_check;
 use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust, Sources};
 use rootbook_io::Host;
 use rootbook_protocol::{BatchNumber, PROVABLE_ROOTS, SigningKey};
 use rootbook_replica::Follower;
 use rootbook_rpc::{Exposure, PublicServer, Role, Transport};
+use rootbook_store::History;
 use thread_local::ThreadLocal;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;

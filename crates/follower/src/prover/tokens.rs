@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rootbook_archive::HistoryStore;
 use rootbook_client::folder::membership::fetch_records;
 use rootbook_feed::stored_records;
 use rootbook_io::{Clock, Host, Lane, Retry};
 use rootbook_protocol::{DayKey, Digest, Tag, Token, TokenAnswer, TokenRequest};
 use rootbook_rpc::{Call, CallError, Peer, Refusal, Request, Response, Role, Route};
 use rootbook_rpc::{SignedRecord, StatusCode, Transport, declared_bytes, read_json, reply};
+use rootbook_store::HistoryStore;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};

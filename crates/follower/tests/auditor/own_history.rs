@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use rootbook_archive::{History, Kept, Policy, Run};
 use rootbook_follower::auditor::{HISTORY_FOLDER, Identity, run};
 use rootbook_objects::Folder;
 use rootbook_protocol::{BatchNumber, Form, SigningKey};
+use rootbook_store::{History, Kept, Policy, Run};
 use tokio_util::sync::CancellationToken;
 
 use crate::Rig;

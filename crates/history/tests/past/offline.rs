@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use rootbook_archive::{Document, History, Level, Name, Policy, Prefix, Run};
 use rootbook_history::{Past, PastError};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, SECRET, Stamp, Write, trust};
 use rootbook_objects::{Faults, MemoryStore};
 use rootbook_protocol::{BatchId, BatchNumber, Digest, Trust};
+use rootbook_store::{Document, History, Level, Name, Policy, Prefix, Run};
 use tokio::sync::watch;
 
 use crate::ledger::Ledger;

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use rootbook_archive::{Document, History, Name, Policy, Run};
 use rootbook_feed::{ServedStore, StoreRoutes};
 use rootbook_io::Pipes;
 use rootbook_model::LEDGER;
 use rootbook_objects::{Faults, MemoryStore, Objects, StoreErrorKind};
 use rootbook_protocol::{BatchNumber, Digest, Slicing};
 use rootbook_rpc::{Member, Refusal, Role, Roster, Transport};
+use rootbook_store::{Document, History, Name, Policy, Run};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 

@@ -3,11 +3,11 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use rootbook_archive::{Command, History, Level, Name, Policy};
 use rootbook_history::{Heading, Past, PastError, StatementOrder, StatementSink};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, SECRET, key};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::*;
+use rootbook_store::{Command, History, Level, Name, Policy};
 use tokio::sync::watch;
 
 use crate::ledger::{BOUND, Ledger};

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use rootbook_archive::{Command, Document, Level, Life, Sweeper};
-use rootbook_archive::{History, Policy};
 use rootbook_history::{Past, PastError};
 use rootbook_model::{LEDGER, key, trust};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::{BatchNumber, Cosignature, Form};
+use rootbook_store::{Command, Document, Level, Life, Sweeper};
+use rootbook_store::{History, Policy};
 use tokio::sync::watch;
 
 use crate::ledger::Ledger;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{Document, History};
 use rootbook_protocol::{BatchId, Digest, PublicKey, sha256};
 use rootbook_rpc::{Caller, Refusal, Response, StatusCode, reply};
+use rootbook_store::{Document, History};
 use rootbook_submit::api::{Approval, KeptApproval};
 use tokio::sync::Mutex;
 use tokio::time::timeout;

@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use parking_lot::Mutex;
-use rootbook_archive::History;
 use rootbook_feed::{
-    Archive, Batch, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources,
+    Batch, DeltaCache, FeedClient, FeedError, Follower, LiveTrust, ReadError, Sources,
 };
 use rootbook_io::{Host, Lane, Retry};
 use rootbook_protocol::{
@@ -17,6 +16,7 @@ use rootbook_protocol::{
 };
 use rootbook_replica::{Replica, RestoreError, oldest_segment};
 use rootbook_rpc::{Refusal, Role, Transport};
+use rootbook_store::History;
 use tokio::time::sleep;
 
 use crate::Settings;
@@ -25,7 +25,7 @@ use crate::halt::Halt;
 const SIGNATURE_TRIES: u32 = 100;
 
 pub struct PublishedBatches {
-    pub archive: Archive,
+    pub archive: DeltaCache,
     peers: FeedClient,
     relays: FeedClient,
     transport: Transport,
@@ -51,7 +51,7 @@ impl PublishedBatches {
         settings: &Settings,
     ) -> io::Result<Self> {
         let client = settings.feed.client;
-        let archive = Archive::open_over(host, settings.feed.archive, store).await?;
+        let archive = DeltaCache::open_over(host, settings.feed.archive, store).await?;
         // Its log would pass for this ledger's, and could replace that of the sound nodes.
         archive.require_ledger(trust.borrow().ledger)?;
         let batches = Self {

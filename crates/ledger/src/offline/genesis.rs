@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use rootbook_feed::Archive;
+use rootbook_feed::DeltaCache;
 use rootbook_io::Disk;
 use rootbook_protocol::{
     AssetList, BatchId, BatchNumber, Digest, Header, HeaderHash, LedgerId, Published, TopTree,
@@ -72,7 +72,7 @@ pub fn found(data: &Arc<dyn Disk>, genesis: Genesis, key: &Signer) -> io::Result
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
     let published = genesis.sign(key)?;
-    Archive::found(&**data, published.clone(), genesis.assets)?;
+    DeltaCache::found(&**data, published.clone(), genesis.assets)?;
     let state = State::at(published.header(), max_rows);
     // Last, since a folder with no log never starts a cluster.
     rootbook_raft::bootstrap(data, &genesis.voters, &state.encode())?;

@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
-use rootbook_archive::History;
 use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_raft::Term;
 use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State, StatusCode};
+use rootbook_store::History;
 use tokio::time::{Instant, sleep};
 
 use super::contradiction::{Finding, Signature, examine, signature};

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use rootbook_archive::{History, HistoryError, Layer, Level, Life, Name};
 use rootbook_io::reached;
 use rootbook_protocol::{BatchNumber, SignedHeader, Slicing};
 use rootbook_rpc::Refusal;
+use rootbook_store::{History, HistoryError, Layer, Level, Life, Name};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::contradiction::{Finding, examine};

@@ -7,10 +7,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootbook_archive::{History, HistoryError, Level, Name, cell_depth};
 use rootbook_io::{Lane, drive, reached};
 use rootbook_protocol::{BatchNumber, Form, Hash, Header, Subtree};
 use rootbook_replica::Reader;
+use rootbook_store::{History, HistoryError, Level, Name, cell_depth};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::time::sleep;
 

@@ -13,12 +13,12 @@ use bytes::Bytes;
 use futures::future::ready;
 use futures::{FutureExt, stream};
 use parking_lot::Mutex;
-use rootbook_archive::{Helper, History, KeeperSettings, Made, Share};
 use rootbook_io::{Host, reached};
 use rootbook_rpc::{
     CallError, NodeStatus, Peer, Refusal, Request, Response, Role, Route, State, Transport,
     read_json, reply,
 };
+use rootbook_store::{Helper, History, KeeperSettings, Made, Share};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;

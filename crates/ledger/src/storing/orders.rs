@@ -1,7 +1,7 @@
 //! Holds a change of the store's policy against the control record, where that asks for two people.
 
-use rootbook_archive::{Command, Policy};
 use rootbook_rpc::{HistoryOrder, Refusal};
+use rootbook_store::{Command, Policy};
 
 use crate::node::Node;
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rootbook_archive::{Command, History, HistoryError};
 use rootbook_io::Retry;
 use rootbook_rpc::{Peer, Refusal, Response, Role, Route, reply};
+use rootbook_store::{Command, History, HistoryError};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;

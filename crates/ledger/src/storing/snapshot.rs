@@ -9,10 +9,10 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use rootbook_archive::{History, Kept, Life, Prefix};
 use rootbook_feed::{Chunks, FeedServer, Pieces};
 use rootbook_io::{Lane, drive};
 use rootbook_protocol::{BatchNumber, Encoded, Form, OpenRecord, Record, SliceHead};
+use rootbook_store::{History, Kept, Life, Prefix};
 use tokio::time::sleep;
 
 use crate::node::Node;

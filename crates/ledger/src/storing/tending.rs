@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use rootbook_archive::{
-    Command, Document, History, HistoryError, Keeper, Kept, Layer, Made, Name, Owner, Share,
-};
 use rootbook_feed::FeedServer;
 use rootbook_objects::async_trait;
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_rpc::{Refusal, Response, StatusCode, reply};
+use rootbook_store::{
+    Command, Document, History, HistoryError, Keeper, Kept, Layer, Made, Name, Owner, Share,
+};
 use tokio::time::{sleep, timeout};
 
 use super::keeper_node::KeeperNodes;
@@ -172,7 +172,7 @@ pub async fn obey(
             promises::spread(node, history, &command, kept.edition).await?;
             Ok(reply::json(&*kept.policy))
         }
-        Err(gone @ rootbook_archive::Refusal::Gone(_)) => Err(Refusal::gone(gone)),
+        Err(gone @ rootbook_store::Refusal::Gone(_)) => Err(Refusal::gone(gone)),
         Err(refusal) => Err(Refusal::new(StatusCode::CONFLICT, refusal)),
     }
 }

@@ -12,12 +12,12 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
-use rootbook_archive::{BatchObject, History, HistoryError, Kept, Name};
 use rootbook_feed::FeedError;
 use rootbook_io::trace::Stage;
 use rootbook_io::{Counter, Histogram, Lane, drive, reached};
 use rootbook_objects::{Creation, StoreErrorKind};
 use rootbook_protocol::{BatchNumber, SignedHeader};
+use rootbook_store::{BatchObject, History, HistoryError, Kept, Name};
 use rootbook_submit::{LastNote, Note};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,7 +30,7 @@ use crate::rollback::{contradicts, examine};
 const TURN: Duration = Duration::from_millis(250);
 /// The root's own syncs go first. It also keeps the last turn off the next close, at two batches a second.
 const HOLD: Duration = Duration::from_millis(40);
-const BATCHES_AT_ONCE: usize = rootbook_archive::UPLOADS_AT_ONCE as usize;
+const BATCHES_AT_ONCE: usize = rootbook_store::UPLOADS_AT_ONCE as usize;
 /// Of batches in hand: at least this, or one of so many parts of the node's memory. Each is in hand for as
 /// long as its upload takes, which is seconds at a million changes a second.
 const LEAST_BYTES_AT_ONCE: u64 = 128 << 20;

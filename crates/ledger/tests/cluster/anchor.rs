@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{Command, Name};
 use rootbook_client::submit::{Batch, Outcome};
 use rootbook_io::MemoryDisk;
 use rootbook_ledger::{AnchorId, Generation, Past, Status};
 use rootbook_objects::{Faults, Reach, StoreErrorKind, slot_name};
 use rootbook_protocol::{BatchId, BatchNumber, Digest};
 use rootbook_rpc::{Route, State};
+use rootbook_store::{Command, Name};
 use tokio::time::{Instant, sleep};
 
 use crate::books::changes;

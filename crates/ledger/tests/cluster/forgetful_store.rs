@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{Command, Life, Name, Policy, Prefix};
 use rootbook_io::{Disk, MemoryDisk, Metrics};
 use rootbook_ledger::Past;
 use rootbook_objects::{Faults, MemoryStore, Reach};
 use rootbook_protocol::{BatchNumber, Blinder, Encoded, Published};
 use rootbook_rpc::Route;
+use rootbook_store::{Command, Life, Name, Policy, Prefix};
 use tokio::time::sleep;
 
 use crate::harness::{AnchorKind, Cluster, eventually, genesis_entries};

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use rootbook_archive::{History, Policy, Run};
 use rootbook_client::submit::api::{Answer, Ticket, TicketQuery};
 use rootbook_client::submit::request::{Attempt, Request};
 use rootbook_client::submit::{Batch, Outcome, Rows, Submitter, SubmitterSettings};
@@ -21,6 +20,7 @@ use rootbook_protocol::{
 use rootbook_protocol::{SigningKey, SliceRange, SliceSummary, Slicing, Trust};
 use rootbook_replica::{GenesisSlice, Reader, Replica};
 use rootbook_rpc::{Body, CallError, Member, Part, Peer, Role, Roster, Route, State, Transport};
+use rootbook_store::{History, Policy, Run};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};

@@ -211,7 +211,7 @@ async fn old_disks_under_a_new_anchor_halt_on_the_stores_header_however_slow_tha
         cluster.until(0, "done storing", |it| it.node.stored == Some(BatchNumber(5))).await;
         cluster.kill_all();
         // Uploads overlap, so a later batch may be there without the next.
-        let next = rootbook_archive::Name::Batch(BatchNumber(3)).to_string();
+        let next = rootbook_store::Name::Batch(BatchNumber(3)).to_string();
         history.objects().remove(&next).await.unwrap();
         history.set_store_faults(Faults { delay, ..Faults::default() });
         put_back(&mut cluster, old, 0b111);
@@ -261,7 +261,7 @@ async fn a_store_that_was_dismissed_for_its_silence_can_still_object() {
         }
     };
     dismiss("store", Why::Silent).await;
-    history.overwrite(&rootbook_archive::Name::Batch(BatchNumber(9)).to_string(), "damaged".into());
+    history.overwrite(&rootbook_store::Name::Batch(BatchNumber(9)).to_string(), "damaged".into());
     history.set_store_faults(Faults::default());
     dismiss("store", Why::Uncheckable).await;
     dismiss("relay", Why::Silent).await;

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use rootbook_archive::History;
 use rootbook_client::submit::api::Position;
 use rootbook_client::submit::{Kind, LastNote, Note, Outcome, Reason, Row, SavedNote, Sign};
 use rootbook_ledger::Past;
 use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_store::History;
 
 use crate::books::asset;
 use crate::harness::{AnchorKind, Cluster, LEDGER};

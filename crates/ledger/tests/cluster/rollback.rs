@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use rootbook_archive::History;
 use rootbook_client::submit::api::TicketQuery;
 use rootbook_client::submit::{Batch, Outcome};
 use rootbook_feed::calls::{Report, post_report};
 use rootbook_io::{Host, MemoryDisk};
 use rootbook_protocol::{BatchId, BatchNumber, Encoded, SignedHeader};
 use rootbook_rpc::{Body, NodeStatus, Route, State, reply};
+use rootbook_store::History;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 

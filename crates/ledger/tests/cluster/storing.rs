@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use rootbook_archive::{Command, History, KeeperSettings, Kept, Name};
 use rootbook_client::submit::Outcome;
 use rootbook_io::Metrics;
 use rootbook_objects::{Faults, MemoryStore, Reach, StoreErrorKind};
 use rootbook_protocol::{BatchId, BatchNumber, Header, Published, SigningKey};
 use rootbook_rpc::{Route, State, StatusCode};
+use rootbook_store::{Command, History, KeeperSettings, Kept, Name};
 use tokio::time::{Instant, sleep};
 
 use crate::books::{changes, traffic};

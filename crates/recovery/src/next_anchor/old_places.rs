@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootbook_admin::store::{Places, Store, StoreSection, seen_from};
-use rootbook_archive::HistoryError;
 use rootbook_ledger::{Anchor, AnchorError, Content, Generation, Slot, Tip};
 use rootbook_objects::{Folder, Location, StoreError, StoreErrorKind};
 use rootbook_protocol::BatchNumber;
+use rootbook_store::HistoryError;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Recovery, files};

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use rootbook_archive::History;
 use rootbook_client::submit::SavedNote;
 use rootbook_ledger::{Anchor, AnchorError, MAX_UNANCHORED, SavedBatch, Slot, Tip};
 use rootbook_objects::StoreErrorKind;
 use rootbook_protocol::BatchNumber;
+use rootbook_store::History;
 use tokio::time::timeout;
 
 use crate::Recovery;

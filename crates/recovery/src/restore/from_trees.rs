@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use rootbook_archive::Life;
 use rootbook_feed::MAX_HEADERS;
 use rootbook_follower::auditor::kept_header;
 use rootbook_io::ReadOnlyDisk;
 use rootbook_protocol::{BatchNumber, Encoded, Header, Published, Reader, SignedHeader};
+use rootbook_store::Life;
 
 use super::Restore;
 use crate::chain::{Chain, own_keys};

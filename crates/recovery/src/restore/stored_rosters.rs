@@ -6,9 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::store::{stored_records, stored_shut_outs};
-use rootbook_archive::{Document, History, Name};
 use rootbook_client::folder::SignedRoster;
 use rootbook_ledger::STORE;
+use rootbook_store::{Document, History, Name};
 use tokio::time::timeout;
 
 use crate::Recovery;

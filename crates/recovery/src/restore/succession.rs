@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rootbook_archive::Name;
 use rootbook_client::status::status;
 use rootbook_io::{Retry, reached};
 use rootbook_ledger::{NewLog, Slot, Status, SuccessionOrder, Survivors};
 use rootbook_protocol::{BatchNumber, Encoded, Published};
 use rootbook_rpc::{NodeStatus, Peer, Role, Route, State, Transport};
+use rootbook_store::Name;
 use tokio::time::sleep_until;
 
 use super::{RETRY_PAUSE, Restore, Restored, RestoredAs};

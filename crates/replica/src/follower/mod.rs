@@ -18,13 +18,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared};
+use rootbook_engine::LeafSettings;
 use rootbook_feed::{Ages, Batch, FeedClient, FeedError};
 use rootbook_io::trace::Stage;
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
     BatchNumber, Encoded, Evidence, Finding, Form, OpenRecord, SignedHeader, SliceRange, TrustError,
 };
-use rootbook_store::LeafSettings;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;

@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use rootbook_engine::Unusable;
 use rootbook_feed::FeedError;
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::BatchNumber;
-use rootbook_store::Unusable;
 use tokio::time::Instant;
 
 use super::unchecked::{Infos, Unchecked, checked};

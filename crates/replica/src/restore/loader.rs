@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rootbook_engine::{Choice, Error, Store, Stored};
 use rootbook_feed::{Failures, FeedError};
 use rootbook_io::{Lane, Workers};
 use rootbook_protocol::{BatchNumber, Totals};
-use rootbook_store::{Choice, Error, Store, Stored};
 
 use super::merged::MergedDeltas;
 use super::{AttemptError, Duty, Goal, PieceReader, RestoreError, Sources};

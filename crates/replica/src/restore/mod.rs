@@ -26,10 +26,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use rootbook_feed::{Archive, Failures, FeedClient, FeedError};
+use rootbook_engine::Store;
+use rootbook_feed::{DeltaCache, Failures, FeedClient, FeedError};
 use rootbook_io::{Lane, Retry, reached};
 use rootbook_protocol::{BatchNumber, Evidence, SignedHeader, SliceRange};
-use rootbook_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
 use goal::AttemptError;
@@ -83,7 +83,7 @@ impl<R: StoredRecord> Replica<R> {
     pub async fn restore(
         &mut self,
         feed: &FeedClient,
-        archive: Option<&Archive>,
+        archive: Option<&DeltaCache>,
         at_least: BatchNumber,
     ) -> Result<Pinned<R>, RestoreError> {
         let goal = Goal::at_least(at_least);

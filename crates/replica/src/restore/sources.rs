@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use rootbook_feed::{Archive, Batch, FeedClient, FeedError, Follower, WriteError};
+use rootbook_feed::{Batch, DeltaCache, FeedClient, FeedError, Follower, WriteError};
 use rootbook_io::{Host, Lane, reached};
 use rootbook_protocol::{
     AssetList, BatchNumber, Digest, Evidence, Form, Header, Published, SignedHeader, SliceRange,
@@ -39,7 +39,7 @@ pub type SavedBatches = Arc<dyn Fn(BatchNumber, SliceRange) -> Option<Batch> + S
 
 pub struct Sources<'a> {
     pub feed: &'a FeedClient,
-    archive: Option<&'a Archive>,
+    archive: Option<&'a DeltaCache>,
     form: Form,
     may_skip: bool,
     /// Where a follower [keeps a table](kept_table).
@@ -56,7 +56,7 @@ pub fn contradiction(evidence: Box<Evidence>) -> FeedError {
 }
 
 impl<'a> Sources<'a> {
-    pub fn new(feed: &'a FeedClient, archive: Option<&'a Archive>, form: Form) -> Self {
+    pub fn new(feed: &'a FeedClient, archive: Option<&'a DeltaCache>, form: Form) -> Self {
         Self {
             feed,
             archive,
@@ -154,7 +154,7 @@ impl<'a> Sources<'a> {
 
     /// Any header of the ledger.
     pub async fn some_header(&self) -> Result<Header, FeedError> {
-        match self.archive.and_then(Archive::head) {
+        match self.archive.and_then(DeltaCache::head) {
             Some(head) => Ok(*head.header()),
             None => Ok(*self.feed.head().await?.header()),
         }
@@ -184,7 +184,8 @@ impl<'a> Sources<'a> {
     }
 
     async fn assets(&self, header: &Header) -> Result<Arc<AssetList>, FeedError> {
-        let at_hand = self.archive.and_then(Archive::assets).or_else(|| self.assets.lock().clone());
+        let at_hand =
+            self.archive.and_then(DeltaCache::assets).or_else(|| self.assets.lock().clone());
         let earlier = at_hand.and_then(|assets| assets.prefix(header.asset_count));
         if let Some(assets) = earlier.filter(|assets| assets.digest() == header.assets) {
             return Ok(Arc::new(assets));

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rootbook_engine::Engine;
 use rootbook_protocol::BatchNumber;
-use rootbook_store::Engine;
 use tokio::time::Instant;
 
 use crate::batch_info::BatchInfo;
@@ -15,13 +15,13 @@ pub type Infos = BTreeMap<BatchNumber, Arc<BatchInfo>>;
 
 /// Slices as their caches have them.
 pub struct Unchecked<R> {
-    pub slices: Vec<(rootbook_store::Slice<R>, SliceTotals)>,
+    pub slices: Vec<(rootbook_engine::Slice<R>, SliceTotals)>,
     pub since: Instant,
 }
 
 /// The slice, if the ledger has signed each of its versions, and its totals at the newest.
 pub fn checked<R: StoredRecord>(
-    tree: rootbook_store::Slice<R>,
+    tree: rootbook_engine::Slice<R>,
     totals: SliceTotals,
     infos: &Infos,
 ) -> Option<Slice<R>> {

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use rootbook_engine::Error;
 use rootbook_feed::Inserts;
 use rootbook_hash::Lanes;
 use rootbook_io::Workers;
 use rootbook_protocol::{AssetList, Digest, OpenRecord, SliceSummary};
-use rootbook_store::Error;
 use rootbook_submit::BadRows;
 use tokio::time::Instant;
 

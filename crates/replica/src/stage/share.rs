@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use rootbook_engine::Error;
 use rootbook_feed::Inserts;
 use rootbook_protocol::{Amount, AssetList, Blinder, OpenRecord, Path, Totals, ValueHash};
-use rootbook_store::Error;
 use rootbook_submit::{BadRows, Kind, Reason};
 
 use super::draft::{Draft, Write};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use rootbook_engine::{Compactor, Error, Saver};
 use rootbook_io::Lane;
 use rootbook_protocol::BatchNumber;
-use rootbook_store::{Compactor, Error, Saver};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -96,10 +96,10 @@ impl<R: StoredRecord> Upkeep<R> {
     }
 
     async fn warm(&self) {
-        let slices = rootbook_store::Reader::to_warm(&self.0.sound_slices());
+        let slices = rootbook_engine::Reader::to_warm(&self.0.sound_slices());
         let segments = slices.len();
         let began = Instant::now();
-        let warm = |slice: rootbook_store::Reader<R>| {
+        let warm = |slice: rootbook_engine::Reader<R>| {
             self.0.workers.run(Lane::Background, move || slice.warm())
         };
         stream::iter(slices).for_each_concurrent(WARMED_AT_ONCE, warm).await;

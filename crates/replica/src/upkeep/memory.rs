@@ -8,8 +8,8 @@
 
 use std::time::Duration;
 
+use rootbook_engine::Backlog;
 use rootbook_io::Process;
-use rootbook_store::Backlog;
 use tokio::time::Instant;
 
 /// Of the node's share, the heap and the mapped segments may take so many 32nds. The rest is for the

@@ -10,11 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_io::{Counter, Disk, Gauge, Host, Lane, Metrics, Workers};
-use rootbook_protocol::{AssetList, BatchNumber};
-use rootbook_store::{
+use rootbook_engine::{
     Backlog, Compacted, Compactor, Error, Log, Merger, Room, Saver, Scrubber, Unlogged,
 };
+use rootbook_io::{Counter, Disk, Gauge, Host, Lane, Metrics, Workers};
+use rootbook_protocol::{AssetList, BatchNumber};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -217,7 +217,7 @@ impl<R: StoredRecord> Shared<R> {
         sound.filter_map(part).cloned().collect()
     }
 
-    fn sound_slices(&self) -> Vec<rootbook_store::Reader<R>> {
+    fn sound_slices(&self) -> Vec<rootbook_engine::Reader<R>> {
         self.sound(Handle::records)
     }
 
@@ -273,7 +273,7 @@ impl<R: StoredRecord> Shared<R> {
         lane: Lane,
     ) -> bool {
         let slices = self.sound_slices();
-        if let Some(needed_mib) = slices.first().and_then(rootbook_store::Reader::needed_mib)
+        if let Some(needed_mib) = slices.first().and_then(rootbook_engine::Reader::needed_mib)
             && !std::mem::replace(&mut jobs.has_asked_for_memory, true)
         {
             tracing::warn!(

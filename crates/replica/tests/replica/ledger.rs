@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use rootbook_feed::{Archive, Batch, Pieces as _, shorten};
+use rootbook_feed::{Batch, DeltaCache, Pieces as _, shorten};
 use rootbook_io::{Host, Job, Lane, MemoryDisk, Threads, Workers};
 use rootbook_protocol::{BatchNumber, Form, OpenRecord, decode_slice};
 use rootbook_replica::{GenesisSlice, Pieces, PinError, Replica, StageError, Staged};
@@ -20,7 +20,7 @@ const WINDOW: usize = 4;
 pub struct Node {
     host: Host,
     pub replica: Replica,
-    archive: Archive,
+    archive: DeltaCache,
     compaction_limit: watch::Sender<BatchNumber>,
     _running: DropGuard,
 }
@@ -53,7 +53,7 @@ pub fn found(chain: &Chain) -> MemoryDisk {
         let summary = writer.finish(&SECRET.blinder(&LEDGER, BatchNumber(0), slice)).unwrap();
         assert_eq!(summary, genesis.published.table[slice]);
     }
-    Archive::found(&disk, genesis.published.clone(), genesis.assets.clone()).unwrap();
+    DeltaCache::found(&disk, genesis.published.clone(), genesis.assets.clone()).unwrap();
     disk
 }
 
@@ -61,7 +61,7 @@ impl Node {
     pub async fn start(world: &World, disk: &MemoryDisk, at_least: BatchNumber) -> Self {
         let workers = Arc::new(ThreadedLoops(Threads::new(3).unwrap()));
         let (host, shutdown) = (Host { workers, ..host(disk) }, CancellationToken::new());
-        let archive = Archive::open(&host, Default::default()).await.unwrap();
+        let archive = DeltaCache::open(&host, Default::default()).await.unwrap();
         let (writing, stop) = (archive.clone(), shutdown.clone());
         tokio::spawn(async move { writing.run(stop).await });
         let mut replica = Replica::new(host.clone(), settings(WINDOW));

@@ -6,10 +6,10 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use rootbook_admin::{Anchoring, Discreet, StoreFlags};
-use rootbook_archive::{Kept, Run};
 use rootbook_objects::Location;
 use rootbook_protocol::BatchNumber;
 use rootbook_recovery::{OldAnchor, Recovery};
+use rootbook_store::{Kept, Run};
 use serde_json::{Map, Value, json};
 
 use super::ClusterFlag;

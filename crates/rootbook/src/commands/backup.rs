@@ -8,7 +8,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use rootbook_admin::{Platform, RealPlatform, Way, read_trust_with_retired_keys};
-use rootbook_archive::Unmended;
 use rootbook_books::read_batch;
 use rootbook_exchange::spool;
 use rootbook_node::stop_signal;
@@ -17,6 +16,7 @@ use rootbook_protocol::{BatchId, Root};
 use rootbook_recovery::{
     BackingUp, Depth, Recovery, Restored, RestoredAs, Restoring, SegmentsBy, verify_backup,
 };
+use rootbook_store::Unmended;
 use tokio::time::{Instant, sleep};
 
 use super::{ClusterFlag, NotationFlag};

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rootbook_admin::Cluster;
-use rootbook_archive::{Document, HistoryStore, Name};
 use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_store::{Document, HistoryStore, Name};
 use rustix::process::Signal;
 use serde_json::Value;
 

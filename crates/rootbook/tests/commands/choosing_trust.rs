@@ -3,8 +3,8 @@
 use std::process::Command;
 
 use rootbook_admin::Cluster;
-use rootbook_archive::{Document, Name};
 use rootbook_protocol::{BatchId, BatchNumber, Digest, Requirement, Trust};
+use rootbook_store::{Document, Name};
 
 use crate::past_proofs::wait_until_stored;
 use crate::released::fixture;

@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use rootbook_archive::{Document, Name};
 use rootbook_control::Desk;
 use rootbook_protocol::{BatchId, BatchNumber, Digest};
 use rootbook_rpc::{Method, Route, StatusCode};
+use rootbook_store::{Document, Name};
 use serde_json::json;
 
 use crate::shell::{Running, Shell, eventually};

@@ -3,9 +3,9 @@
 use std::fs;
 
 use rootbook_admin::Cluster;
-use rootbook_archive::{Command, Layer, Life, Name};
 use rootbook_control::Control;
 use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_store::{Command, Layer, Life, Name};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

@@ -4,9 +4,9 @@ use std::fs;
 use std::path::Path;
 
 use rootbook_admin::Cluster;
-use rootbook_archive::Document;
 use rootbook_protocol::{BatchId, BatchNumber, Encoded, ListSignature, Mandate, SigningKey};
 use rootbook_rpc::Route;
+use rootbook_store::Document;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

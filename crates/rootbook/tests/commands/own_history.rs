@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use rootbook_archive::{Layer, Level, Life, Name};
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{Layer, Level, Life, Name};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

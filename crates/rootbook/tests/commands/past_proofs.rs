@@ -23,7 +23,7 @@ pub fn stream(shell: &Shell, ids: RangeInclusive<u64>) {
 }
 
 pub fn wait_until_stored(shell: &Shell, batch: u64) {
-    let object = format!("c/store/{}", rootbook_archive::Name::Batch(BatchNumber(batch)));
+    let object = format!("c/store/{}", rootbook_store::Name::Batch(BatchNumber(batch)));
     eventually("the store has the batch", || shell.path(&object).exists());
 }
 
@@ -57,8 +57,8 @@ fn empty_old_and_damaged_servers_start_with_the_ledger_down_and_prove_any_batch(
     for batch in [1, 150] {
         wait_until_proved(&shell, batch, "prover-1");
     }
-    let packs = rootbook_archive::Name::Document(
-        rootbook_archive::Document::Cosignatures,
+    let packs = rootbook_store::Name::Document(
+        rootbook_store::Document::Cosignatures,
         BatchNumber(0),
         Default::default(),
     )

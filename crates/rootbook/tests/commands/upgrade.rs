@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::process::Command;
 
 use rootbook_admin::Cluster;
-use rootbook_archive::{Document, Kept};
 use rootbook_objects::S3Server;
 use rootbook_protocol::{BatchId, BatchNumber, SignedHeader};
+use rootbook_store::{Document, Kept};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;

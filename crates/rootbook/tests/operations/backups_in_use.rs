@@ -4,8 +4,8 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use rootbook_archive::Name;
 use rootbook_protocol::BatchNumber;
+use rootbook_store::Name;
 use rustix::process::Signal;
 
 use crate::backup::{back_up, damage};

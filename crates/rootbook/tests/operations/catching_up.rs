@@ -4,8 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use rootbook_admin::Cluster;
-use rootbook_archive::{Layer, Level, Name};
 use rootbook_protocol::{BatchNumber, Cosignature};
+use rootbook_store::{Layer, Level, Name};
 use rustix::process::Signal;
 
 use crate::released;

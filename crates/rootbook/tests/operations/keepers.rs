@@ -1,7 +1,7 @@
 //! Keepers that come and go, on a ledger whose spans are short enough for every size of block.
 
-use rootbook_archive::{Layer, Level, Name, Spacing};
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{Layer, Level, Name, Spacing};
 use rustix::process::Signal;
 
 use crate::released;

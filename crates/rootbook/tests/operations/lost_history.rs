@@ -4,7 +4,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rootbook_admin::Cluster;
-use rootbook_archive::{Name, Policy};
+use rootbook_store::{Name, Policy};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::runtime::Runtime;

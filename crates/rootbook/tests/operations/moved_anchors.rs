@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use rootbook_archive::{Layer, Life, Name};
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{Layer, Life, Name};
 use rustix::process::Signal;
 
 use crate::shell::eventually;

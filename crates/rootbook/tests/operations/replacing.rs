@@ -4,10 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use rootbook_admin::Cluster;
-use rootbook_archive::Name;
 use rootbook_io::OsDisk;
 use rootbook_protocol::{BatchNumber, Digest, Encoded, Evidence, Slicing};
 use rootbook_replica::oldest_segment;
+use rootbook_store::Name;
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 

@@ -1,11 +1,11 @@
 //! Once it is set, no one person can destroy history or lower a demand, and the record names each.
 
 use rootbook_admin::identity::dialling_member;
-use rootbook_archive::Command;
 use rootbook_client::folder::SignedRoster;
 use rootbook_control::Control;
 use rootbook_protocol::{BatchNumber, Trust};
 use rootbook_rpc::{Role, Route, StatusCode};
+use rootbook_store::Command;
 use rustix::process::Signal;
 use serde_json::json;
 

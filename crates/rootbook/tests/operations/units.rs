@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 
-use rootbook_archive::Document;
+use rootbook_store::Document;
 use rustix::process::Signal;
 
 use crate::shell::{eventually, own_ports};
@@ -54,7 +54,7 @@ fn a_ledger_node_stores_the_earlier_trust_files() {
     shell.run(&format!("auditor enrol -c c --name maker --key {key} --require 2")).succeeds();
     site.stop("ledger-1", Signal::TERM);
     copy_as_seen(&site, &["rootbook-node@.service", "store.conf"], "ledger-1");
-    let sample = rootbook_archive::Name::Document(
+    let sample = rootbook_store::Name::Document(
         Document::EarlierTrust,
         Default::default(),
         Default::default(),

@@ -6,9 +6,9 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rootbook_admin::Way;
-use rootbook_archive::{Command, Term};
 use rootbook_io::Clock;
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{Command, Term};
 
 use super::shell::Operator;
 use crate::clock::now;

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use rootbook_engine::{Compactor, Error, Pinned, Reader, Scrubber};
 use rootbook_protocol::{AssetList, BatchNumber, Path, Slicing, Subtree};
-use rootbook_store::{Compactor, Error, Pinned, Reader, Scrubber};
 
 use crate::model::{Drawn, near};
 

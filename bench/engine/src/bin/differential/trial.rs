@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
+use rootbook_engine::{ApplyError, Settings, Slice, Store};
 use rootbook_hash::Lanes;
 use rootbook_io::{Disk, Workers};
 use rootbook_protocol::{AssetList, BatchNumber, Path, Slicing};
-use rootbook_store::{ApplyError, Settings, Slice, Store};
 
 use crate::model::{Drawn, Model, Undo, near};
 use crate::onlookers::{History, Onlookers, Truth};

@@ -11,12 +11,12 @@ use futures::future::{BoxFuture, pending};
 use futures::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use rootbook_archive::{History, Policy, Run};
 use rootbook_feed::*;
 use rootbook_io::{Host, MemoryDisk, Pipes};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::{Auditor, BatchNumber, Form, SignedHeader, SigningKey, Slicing, Trust};
 use rootbook_rpc::{Body, Caller, Member, Peer, Refusal, Request, Role, Roster, Transport};
+use rootbook_store::{History, Policy, Run};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -41,16 +41,16 @@ pub async fn pass_seconds(seconds: u64) {
 
 /// An archive with its writer running.
 pub struct Kept {
-    pub archive: Archive,
+    pub archive: DeltaCache,
     pub writer: JoinHandle<Result<(), WriteError>>,
 }
 
 impl Kept {
-    pub async fn open(disk: &MemoryDisk, settings: ArchiveSettings) -> std::io::Result<Self> {
-        Archive::open(&Host::inline(disk.clone()), settings).await.map(Self::writing)
+    pub async fn open(disk: &MemoryDisk, settings: DeltaCacheSettings) -> std::io::Result<Self> {
+        DeltaCache::open(&Host::inline(disk.clone()), settings).await.map(Self::writing)
     }
 
-    fn writing(archive: Archive) -> Self {
+    fn writing(archive: DeltaCache) -> Self {
         let writing = archive.clone();
         let writer = tokio::spawn(async move { writing.run(CancellationToken::new()).await });
         Self { archive, writer }
@@ -58,7 +58,7 @@ impl Kept {
 
     /// With no cache to speak of, so that reads go to the disk.
     pub async fn uncached(disk: &MemoryDisk) -> Self {
-        Self::open(disk, ArchiveSettings { cache_bytes: 0, ..Default::default() }).await.unwrap()
+        Self::open(disk, DeltaCacheSettings { cache_bytes: 0, ..Default::default() }).await.unwrap()
     }
 
     pub async fn add(&self, chain: &Chain, batches: RangeInclusive<BatchNumber>) {
@@ -152,7 +152,7 @@ impl Cluster {
     pub async fn kept(&self, disk: &MemoryDisk) -> Kept {
         let host = Host::inline(disk.clone());
         Kept::writing(
-            Archive::open_over(&host, self.settings.archive, self.history()).await.unwrap(),
+            DeltaCache::open_over(&host, self.settings.archive, self.history()).await.unwrap(),
         )
     }
 

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use rootbook_archive::{Document, Kept, Name};
 use rootbook_feed::{CosignatureStore, CosignatureStoreSettings};
 use rootbook_io::{Host, NoDisk};
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, PROVABLE_ROOTS};
+use rootbook_store::{Document, Kept, Name};
 use tokio::time::{Instant, sleep};
 
 use super::{Failure, OwnHistory};

@@ -2,10 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use rootbook_archive::{Copier, Document, Layer, Name, Owner};
 use rootbook_feed::FeedError;
 use rootbook_objects::async_trait;
 use rootbook_protocol::{BatchNumber, Form, SignedHeader};
+use rootbook_store::{Copier, Document, Layer, Name, Owner};
 
 use super::recording::put;
 use super::trail::Trail;

@@ -21,11 +21,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rootbook_archive::{Command, History, HistoryError, Keeper};
 use rootbook_feed::{FeedClient, ServedStore};
 use rootbook_io::{Inline, Job, Lane, Retry, Workers};
 use rootbook_objects::Folder;
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{Command, History, HistoryError, Keeper};
 use tokio::sync::{Notify, watch};
 
 pub use self::beginning::{HISTORY_FOLDER, beginning};

@@ -4,9 +4,9 @@
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 
-use rootbook_archive::{HistoryError, Kept, Name};
 use rootbook_protocol::{BatchNumber, Cosignature};
 use rootbook_replica::Accepted;
+use rootbook_store::{HistoryError, Kept, Name};
 use tokio::time::{sleep, timeout};
 
 use super::cosignatures::{GATHERING, LOOK};

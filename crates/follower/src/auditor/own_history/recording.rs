@@ -3,10 +3,10 @@
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rootbook_archive::{Command, HistoryError, HistoryStore, Kept, Life, Policy, Run};
 use rootbook_feed::{Batch, FeedError};
 use rootbook_io::Lane;
 use rootbook_protocol::{BatchNumber, Form, Header, SignedHeader};
+use rootbook_store::{Command, HistoryError, HistoryStore, Kept, Life, Policy, Run};
 
 use super::trail::Trail;
 use super::{Failure, OwnHistory};

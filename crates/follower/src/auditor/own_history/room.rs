@@ -5,11 +5,11 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use rootbook_archive::Name;
 use rootbook_feed::LEAVE_FREE_BYTES;
 use rootbook_io::{Disk, Lane};
 use rootbook_objects::{Creation, Folder, Objects, Room, StoreError, StoreErrorKind, async_trait};
 use rootbook_replica::SEGMENTS_FOLDER;
+use rootbook_store::Name;
 
 use crate::auditor::outbox::Outbox;
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rootbook_archive::{Cell, HistoryError, Kept, PastBatch, Run};
 use rootbook_protocol::{Header, Path, ProofAnswer, Tag};
 use rootbook_rpc::{Refusal, StatusCode};
+use rootbook_store::{Cell, HistoryError, Kept, PastBatch, Run};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 

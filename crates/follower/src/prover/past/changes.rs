@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use rootbook_archive::{Level, Lines};
 use rootbook_protocol::{Amount, BatchNumber, Change, Period, Tag};
 use rootbook_rpc::{Refusal, StatusCode};
+use rootbook_store::{Level, Lines};
 use tokio::time::timeout;
 
 use super::{Past, late, run_of};

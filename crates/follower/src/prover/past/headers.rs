@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures::future::join;
-use rootbook_archive::{HistoryError, Kept};
 use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 use rootbook_rpc::Refusal;
+use rootbook_store::{HistoryError, Kept};
 
 use super::{Past, run_of};
 

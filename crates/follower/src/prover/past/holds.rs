@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rootbook_archive::Kept;
 use rootbook_protocol::{BatchNumber, Header, Root};
 use rootbook_rpc::Refusal;
+use rootbook_store::Kept;
 use serde::Serialize;
 
 use super::Past;

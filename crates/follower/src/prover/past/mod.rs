@@ -22,12 +22,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_archive::{Cell, History, HistoryError, Kept, PastBatch, Run};
 use rootbook_feed::{FeedClient, LiveTrust, RecentPolicy};
 use rootbook_io::{Counter, Host, Lane, Workers, drive};
 use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 use rootbook_replica::Reader;
 use rootbook_rpc::Refusal;
+use rootbook_store::{Cell, History, HistoryError, Kept, PastBatch, Run};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use rootbook_archive::{Kept, last_where};
 use rootbook_protocol::{BatchNumber, Header, Moment, SignedHeader};
 use rootbook_rpc::Refusal;
+use rootbook_store::{Kept, last_where};
 
 use super::Past;
 

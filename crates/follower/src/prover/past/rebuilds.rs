@@ -10,9 +10,9 @@ use std::num::NonZero;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
-use rootbook_archive::{Cell, PastBatch, Prefix, Proven};
 use rootbook_protocol::{BatchNumber, Path};
 use rootbook_rpc::Refusal;
+use rootbook_store::{Cell, PastBatch, Prefix, Proven};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 

@@ -12,10 +12,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use rootbook_archive::{BatchFile, Proven};
 use rootbook_io::{Counter, Host, Lane, Turns};
 use rootbook_protocol::{BatchNumber, Header, ProofAnswer, ProofRequest, SignedHeader, Tag};
 use rootbook_rpc::Refusal;
+use rootbook_store::{BatchFile, Proven};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};

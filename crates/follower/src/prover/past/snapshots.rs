@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_archive::{Level, PastBatch, Policy};
 use rootbook_feed::{Chunks, piece_of};
 use rootbook_protocol::{BatchId, BatchNumber, Encoded, Form, Root, SliceRange};
 use rootbook_rpc::Refusal;
+use rootbook_store::{Level, PastBatch, Policy};
 use serde::Serialize;
 
 use super::{Past, run_of};

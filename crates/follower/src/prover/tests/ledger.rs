@@ -9,13 +9,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use rootbook_archive::{Command, History, Life, Policy, Run};
-use rootbook_feed::{Archive, Batch, Chunks, CosignatureStore, FeedServer, LiveTrust, Pieces};
+use rootbook_feed::{Batch, Chunks, CosignatureStore, DeltaCache, FeedServer, LiveTrust, Pieces};
 use rootbook_io::{Clock, Host, Listener, MemoryDisk, Network, Stream, SystemClock, Tcp};
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::*;
 use rootbook_protocol::{BatchId, BatchNumber};
 use rootbook_rpc::{Member, Refusal, Request, Role, Roster, Transport, reply};
+use rootbook_store::{Command, History, Life, Policy, Run};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -99,7 +99,7 @@ pub struct Ledger {
     /// The seed of the key that the next header hands over to.
     pub next_key: u8,
     signing_key: u8,
-    archive: Archive,
+    archive: DeltaCache,
     cosignature_store: CosignatureStore,
     _stop: DropGuard,
 }
@@ -121,10 +121,11 @@ impl Ledger {
         let trust = watch::channel(Arc::new(Trust::new(LEDGER, key(0).public(), vec![auditor]))).1;
         let host = Host::inline(MemoryDisk::new());
         let genesis = batch(None, 0, 0);
-        Archive::found(&*host.disk, (*genesis.published).clone(), assets()).unwrap();
+        DeltaCache::found(&*host.disk, (*genesis.published).clone(), assets()).unwrap();
         let store = MemoryStore::new(0);
         let history = found(&store, &genesis).await;
-        let archive = Archive::open_over(&host, Default::default(), history.clone()).await.unwrap();
+        let archive =
+            DeltaCache::open_over(&host, Default::default(), history.clone()).await.unwrap();
         let cosignature_store =
             CosignatureStore::open(&host, trust.clone(), Default::default()).await.unwrap();
         let feed = FeedServer::new(

@@ -22,12 +22,12 @@ mod tokens;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use rootbook_archive::History;
 use rootbook_client::prove::{FetchError, ProofClient, ProofServer};
 use rootbook_io::MemoryDisk;
 use rootbook_protocol::BatchNumber;
 use rootbook_protocol::*;
 use rootbook_rpc::{Method, NodeStatus, Peer, State, header};
+use rootbook_store::History;
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};

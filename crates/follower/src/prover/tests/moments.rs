@@ -1,7 +1,7 @@
 //! The batch that was in force at a time.
 
-use rootbook_archive::{Command, Life, Run};
 use rootbook_objects::{Faults, Reach};
+use rootbook_store::{Command, Life, Run};
 
 use super::*;
 

@@ -2,9 +2,9 @@
 
 use std::num::NonZero;
 
-use rootbook_archive::{Command, Name};
 use rootbook_objects::{Faults, Reach};
 use rootbook_protocol::BatchNumber;
+use rootbook_store::{Command, Name};
 
 use super::*;
 

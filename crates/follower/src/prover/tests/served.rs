@@ -1,9 +1,9 @@
 //! Pins that are served from a copy on the server's own disk.
 
-use rootbook_archive::Command;
 use rootbook_io::Disk;
 use rootbook_objects::{Faults, Reach};
 use rootbook_rpc::Route;
+use rootbook_store::Command;
 
 use super::*;
 

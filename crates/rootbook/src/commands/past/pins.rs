@@ -7,11 +7,11 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::{Span, Timestamp};
 use rootbook_admin::{Cluster, Way};
-use rootbook_archive::{Command, Layer, Life, Name, Policy, Term};
 use rootbook_client::trust_files::TrustFiles;
 use rootbook_control::Control;
 use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Header, Root};
 use rootbook_rpc::newest::{PATIENCE, newest};
+use rootbook_store::{Command, Layer, Life, Name, Policy, Term};
 use serde::Serialize;
 use serde_json::json;
 

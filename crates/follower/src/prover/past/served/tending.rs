@@ -10,10 +10,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootbook_archive::{BatchFile, FillError, HistoryStore, Kept, Layout, Pace, PastBatch};
 use rootbook_io::{Disk, Gauge, Host, Lane, Retry, drive};
 use rootbook_protocol::{BatchNumber, Header};
 use rootbook_rpc::Refusal;
+use rootbook_store::{BatchFile, FillError, HistoryStore, Kept, Layout, Pace, PastBatch};
 use tokio::time::{Instant, timeout};
 
 use super::failures::Failures;
