@@ -4,7 +4,7 @@ use std::io;
 
 use rootbook_io::{Damage, Disk};
 
-use crate::{archive, cosignature_store};
+use crate::{cosignature_store, delta_cache};
 
 /// Reads all of the deltas and the cosignatures in a stopped node's data folder, and changes
 /// no file.
