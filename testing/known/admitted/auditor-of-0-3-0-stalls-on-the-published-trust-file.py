@@ -25,7 +25,7 @@ def trial():
         must("signing-key", "retire", "-c", s.c)
         restart_with(s.c / ("maker/trust.json" if CONTROL else "trust.json"))
         s.stream(5, 6)
-        if not wait(lambda: s.prove(6).returncode == 0, 20):
+        if not s.has_receipt(6, 20):
             return f"it does not cosign: {(s.home / 'maker.log').read_text().splitlines()[-1]}"
 
 

@@ -1,8 +1,9 @@
-"""The store is emptied, and refilled from ledger disks on other machines with `--ahead`. The object of batch 10, which a block
+"""The store is emptied, and refilled from ledger disks on other machines with `--ahead`. The object of batch 2, which a block
 has too, is then damaged. `--ahead` is repeated, and `anchor found --lost` should finish. In the control nothing is damaged."""
 from lib import *
 
-VICTIM = 10
+# It must lie before the first snapshot of the refill, whose batch depends on how far compaction has come.
+VICTIM = 2
 
 
 def trial():
@@ -31,7 +32,7 @@ def trial():
             return f"three runs said: {said}. With that object deleted, it exits {run('anchor', 'found', '-c', s.c, '--lost').returncode}"
         s.copy_settings()
         s.up().stream(141, 141, "--stored")
-        need(wait(lambda: s.prove(141).returncode == 0, 30), "no proof")
+        need(s.has_receipt(141, 30), "no proof")
 
 
 judge(trial)

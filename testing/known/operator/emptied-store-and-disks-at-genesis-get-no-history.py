@@ -19,6 +19,8 @@ def trial():
             (s.c / name / "data").rename(s.m / name / "data")
         s.copy_settings()
         s.start(*s.names)
+        # A relay at genesis is no witness, so the start would wait for it.
+        need(CONTROL or wait(lambda: run("dismiss", "-c", s.c, "relay-1").returncode == 0, 45), "the relay was not dismissed")
         saved(s.submit(4, "--timeout", 60))
         if not wait(lambda: ask("status", "-c", s.c).get("stored") == 4, 60 if CONTROL else 20):
             return f"`anchor found --lost` exited 0, and 20 s after the next batch it is not stored: {s.status()['ledger-1'].get('detail')}"
