@@ -29,7 +29,7 @@ def trial():
         time.sleep(5)
         if not CONTROL:
             leaked = must("key", "-c", s.home / "stolen", "alice").stdout.strip()
-        proved = run("prove", "alice", "BTC", "--url", s.members["prover-1"]["public_url"], "--trust", s.c / "trust.json", "--proof-key", leaked)
+        proved = s.prove_with(leaked)
         if "1007" in proved.stdout:
             return "the leaked secret shows a balance from after the change of keys"
         need("expired" in proved.stderr, proved.stderr)
