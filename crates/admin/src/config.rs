@@ -176,7 +176,9 @@ fn cores(share: f64) -> usize {
     ((all as f64 * share).ceil() as usize).clamp(1, all)
 }
 
-/// A port with only `/metrics`, `/healthz` and `/readyz`, in plain HTTP.
+/// A port with only `/metrics`, `/healthz` and `/readyz`, in plain HTTP, so that a probe needs no
+/// certificate. It is off by default, since it has no login and takes a port for each node. Turn it on for
+/// such probes, and on an auditor that the exchange does not run. See `journal/monitoring.md`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Monitor {
@@ -202,6 +204,9 @@ pub struct PeersSection {
 #[serde(deny_unknown_fields)]
 pub struct Public {
     pub listen: String,
+    /// Allows plain HTTP off loopback, which spares this server the handshakes. It is off by default, since
+    /// tags and balances would travel in the clear. Turn it on only where a proxy in front ends TLS, over
+    /// a private network. See `journal/defaults.md`.
     #[serde(default)]
     pub behind_proxy: bool,
     /// A chain in PEM. A relative path starts at the node's folder.

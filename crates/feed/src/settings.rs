@@ -123,8 +123,9 @@ pub struct ServerSettings {
     pub pace_bytes_per_s: u64,
     /// Whether the two thirds of its auditors that cosign soonest get the newest batch before the rest.
     pub quickest_first: bool,
-    /// Whether auditors too are led past a lost object. They never cosign the batches that need it, so
-    /// set this only once no backup has it, and until they have joined.
+    /// Whether auditors too are led past a lost object, so that new batches get their cosignatures. It
+    /// is off by default, since they then never cosign the batches that need it. Set it only once no backup
+    /// has it, and until they have joined. See `journal/bugs/lost-object-makes-a-restarted-auditor-skip.md`.
     pub auditors_may_skip: bool,
 }
 

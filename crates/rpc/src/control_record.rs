@@ -53,7 +53,9 @@ pub struct ControlRecord {
     pub links_last_ms: Option<u64>,
     /// Who may sign the next record.
     pub signers: Vec<Signer>,
-    /// Whether a [`Weakening`] needs two of them.
+    /// Whether a [`Weakening`] needs two of them, so that one stolen key or one mistake cannot make it. It
+    /// is off by default, since a new cluster has one signer. Turn it on once two people have keys of
+    /// their own. See `journal/control-record.md`.
     pub needs_two: bool,
     /// Of the [`BatchRules`], which travel beside the record. [`SignedRecord::new`] sets it.
     pub rules: Digest,

@@ -8,7 +8,9 @@ use sha2::{Digest as _, Sha256};
 
 use crate::{Flow, Kind, Reason, Row, Sign};
 
-/// With no asset in them, there are none.
+/// They keep a mistake, such as one side of a trade, from being signed. With no asset in them there are
+/// none, which is the default, since only the exchange knows its assets and flows. Set them once its
+/// submitters state their flows. See `journal/limits.md`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BatchLimits {

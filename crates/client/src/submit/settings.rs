@@ -31,9 +31,12 @@ pub struct SubmitterSettings {
     pub ticket_timeout: Duration,
     /// How long a leader that has read a whole request may take to answer it.
     pub attempt_timeout: Duration,
-    /// Treat a full ledger as an outage, and never answer `Reason::DiskFull`.
+    /// Treat a full ledger as an outage, and never answer `Reason::DiskFull`, so that no batch fails for
+    /// it. It is off by default, since a caller that waits should hear the cause at once. Turn it on where
+    /// batches are queued and nobody waits, as in the spool. See `journal/spool.md`.
     pub waits_for_room: bool,
     /// Treat a clock that is behind the ledger's as an outage, where `Outcome::Unknown` would come at once.
+    /// It is off, and to be turned on, as `waits_for_room` is. See `journal/correcting-close-times.md`.
     pub waits_for_clocks: bool,
 }
 

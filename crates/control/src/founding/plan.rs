@@ -36,12 +36,17 @@ pub struct Plan {
     /// Relays, which carry deltas to auditors and proof servers
     #[arg(long, value_name = "N", default_value_t = Self::default().relays)]
     pub relays: u16,
+    // They take packing off the ledger nodes' cores and links. There are none by default, since each is
+    // one more machine. Add them once packing falls behind. See `journal/packing-a-million.md`.
     /// Nodes that pack, snapshot and scrub the store. With none, ledger nodes do it
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub keepers: u16,
     /// Auditors with trial keys. Every fifth, from auditor-1, is open
     #[arg(long, value_name = "N", default_value_t = Self::default().auditors)]
     pub auditors: u16,
+    // The three splits let a tree outgrow one machine. They are off by default, since each takes more
+    // machines and adds a hop or a part to wait for. Turn one on when that role's tree no longer fits
+    // its memory. See `journal/split-ledger.md` and `journal/key-ranges.md`.
     /// Split each ledger node's tree over this many workers. With 1, the node holds it itself
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub ledger_ranges: u16,

@@ -12,6 +12,8 @@ use rootbook_signer::Signer;
 #[derive(Args, Clone, Copy, Default)]
 #[group(multiple = false)]
 pub struct KeyPlace {
+    // With it, no copy of a disk or folder can sign a second history. It is off by default, since it needs
+    // a device. Turn it on if every ledger node can reach one. See `journal/hsm.md`.
     /// Make the signing key in the HSM that ROOTBOOK_HSM_MODULE, ROOTBOOK_HSM_TOKEN and
     /// ROOTBOOK_HSM_PIN_FILE lead to. It is then in no file
     #[arg(long)]

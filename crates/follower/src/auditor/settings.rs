@@ -24,7 +24,8 @@ pub struct Settings {
     #[serde(skip)]
     pub leaf_bits: [u32; 2],
     /// For how many days an open auditor keeps every batch, to answer from with `--offline`. With
-    /// 0 it keeps only the newest totals.
+    /// 0 it keeps only the newest totals, which is the default because history takes a second stream
+    /// and much disk. Set it where the past must be known without the exchange: `journal/own-history.md`.
     pub history_days: u32,
     /// Whether a whole line of `node.toml` gives `history_days`. If not, the file may have been cut
     /// short, and a history that exists goes on and gets no shorter.
