@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>rootbook</groupId>
   <artifactId>rootbook</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <description>Submits batches to a Rootbook ledger, issues users' links, and verifies receipts</description>
   <licenses>
     <license>
