@@ -3,17 +3,23 @@
 
 A batch closes every half second while members, auditors, the signing key and all certificates change and
 nodes are killed. It prints each job's time and slowest root. ROOTBOOK names the command.
+
+If a root is late it exits 1, and keeps the logs. Beside each such root it says how long a sleep and a sync
+of its own took meanwhile, which tells a starved machine from a fault.
 """
 
 import json
 import os
 import random
+import shutil
 import subprocess
+import sys
 import tempfile
 import threading
 import time
 from collections.abc import Callable
 from contextlib import chdir
+from datetime import UTC, datetime, timedelta
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -22,6 +28,7 @@ ROOTBOOK = os.environ.get("ROOTBOOK", str(Path(__file__).parents[2] / "target/re
 PORT = int(os.environ.get("PORT", "21000"))
 ROWS = int(os.environ.get("ROWS", "5000"))
 INTERVAL = 0.5
+PROBE_PAUSE = 0.02
 
 nodes: dict[str, subprocess.Popen[bytes]] = {}
 spare_ports = count(PORT + 100, 2)
@@ -148,7 +155,27 @@ class Load:
         assert self.stream.wait() == 0 and len(self.saved) == len(self.closed)
 
 
-def measure() -> None:
+class Probe:
+    """Times `step` over and over, beside the cluster."""
+
+    def __init__(self, step: Callable[[], object]) -> None:
+        self.spans: list[tuple[float, float]] = []
+        threading.Thread(target=self.repeat, args=[step], daemon=True).start()
+
+    def repeat(self, step: Callable[[], object]) -> None:
+        while True:
+            began = time.monotonic()
+            step()
+            time.sleep(PROBE_PAUSE)
+            self.spans.append((began, time.monotonic()))
+
+    def worst_ms(self, first: float, last: float) -> float:
+        times = (ended - began - PROBE_PAUSE for began, ended in self.spans if began < last and ended > first)
+        return 1000 * max(times, default=last - first)
+
+
+def measure() -> bool:
+    """Whether every root was on time."""
     Path("books.csv").write_text("account,asset,balance\nlee,BTC,1\n")
     run(f"init c --genesis books.csv --provers 1 --relays 2 --auditors 3 --base-port {PORT}")
     names = [file.parent.name for file in Path("c").glob("*/node.toml")]
@@ -156,6 +183,8 @@ def measure() -> None:
     for name in names:
         Path("c", name).rename(Path("machines", name))
     start(*names)
+    file = os.open("probe", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+    sleeps, syncs = Probe(lambda: None), Probe(lambda: os.write(file, b"."))
     load = Load()
     spans = {}
     for title, job in JOBS.items():
@@ -167,17 +196,31 @@ def measure() -> None:
         assert receipt["balance"] == str(receipt["batch"]) and not receipt["stale"], receipt
         spans[title] = began, time.monotonic(), seconds
     load.finish()
+    roots = list(zip(load.closed, load.saved))
+    late = [(at, saved) for at, saved in roots if saved - at > INTERVAL]
     for title, (began, ended, seconds) in spans.items():
-        waits = [saved - at for at, saved in zip(load.closed, load.saved) if began <= at < ended]
+        waits = [saved - at for at, saved in roots if began <= at < ended]
         print(f"{title}: {seconds:.1f} s, slowest of {len(waits)} roots {1000 * max(waits):.0f} ms")
-    late = sum(saved - at > INTERVAL for at, saved in zip(load.closed, load.saved))
-    print(f"{late} of {len(load.saved)} roots late")
+        for at, saved in (it for it in late if began <= it[0] < ended):
+            closed = datetime.now(UTC) - timedelta(seconds=time.monotonic() - at)
+            print(
+                f"  closed at {closed:%T.%f}, and took {1000 * (saved - at):.0f} ms. The worst sleep was"
+                f" {sleeps.worst_ms(at, saved):.0f} ms over, and sync took {syncs.worst_ms(at, saved):.0f}"
+            )
+    print(f"{len(late)} of {len(roots)} roots late")
+    return not late
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as folder, chdir(folder):
+    folder, is_on_time = tempfile.mkdtemp(), False
+    with chdir(folder):
         try:
-            measure()
+            is_on_time = measure()
         finally:
             for name in list(nodes):
                 kill(name)
+            if is_on_time:
+                shutil.rmtree(folder)
+            else:
+                print(f"the logs are in {folder}")
+    sys.exit(not is_on_time)
