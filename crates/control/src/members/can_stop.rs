@@ -12,7 +12,7 @@ use rootbook_feed::Standby;
 use rootbook_follower::prover::LACKS_AN_AUDITOR;
 use rootbook_ledger::LACKS_SIGNING_KEY;
 use rootbook_rpc::newest::{PATIENCE, newest};
-use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, StatusCode, Transport};
+use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, Transport};
 use tokio::time::{Instant, sleep};
 
 use crate::Control;
@@ -202,8 +202,6 @@ fn require_in_touch(
 fn require_room(standbys: &[(&str, Result<Standby, CallError>)], needed: usize) -> Result<()> {
     let hindrances = Vec::from_iter(standbys.iter().filter_map(|(name, answer)| match answer {
         Ok(standby) => (!standby.has_room).then(|| format!("the disk of {name} is nearly full")),
-        // An earlier release cannot say, and must count, or no upgrade could begin.
-        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => None,
         Err(error) => Some(format!("{name} does not say if it has room: {error}")),
     }));
     ensure!(
@@ -218,7 +216,6 @@ fn require_room(standbys: &[(&str, Result<Standby, CallError>)], needed: usize) 
 fn require_a_writer(standbys: &[(&str, Result<Standby, CallError>)]) -> Result<()> {
     let hindrances = Vec::from_iter(standbys.iter().filter_map(|(name, answer)| match answer {
         Ok(standby) => standby.anchor_trouble.as_ref().map(|why| format!("{name}: {why}")),
-        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => None,
         Err(error) => Some(format!("{name}: {error}")),
     }));
     ensure!(
@@ -260,6 +257,5 @@ mod tests {
         with_room(true).unwrap();
         assert!(with_room(false).unwrap_err().to_string().contains("relay-2 is nearly full"));
         verdict(Err(Refusal::unavailable("its disk fails").into())).unwrap_err();
-        verdict(Err(Refusal::no_route().into())).unwrap();
     }
 }

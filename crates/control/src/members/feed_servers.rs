@@ -115,9 +115,6 @@ impl Control {
                     true => return Ok(()),
                     false => anyhow!("it keeps its vote until most of the others are ready"),
                 },
-                Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {
-                    anyhow!("the ledger nodes must be upgraded first")
-                }
                 Err(error) => anyhow!("no leader answers ({error})"),
             };
             ensure!(retry.again().await, "{name} is not removed yet: {hindrance}. Run this again");

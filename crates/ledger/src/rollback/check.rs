@@ -11,7 +11,7 @@ use rootbook_io::Knowledge::{Has, HasNone, Unknown};
 use rootbook_io::{Lane, reached};
 use rootbook_protocol::{BatchNumber, SignedHeader};
 use rootbook_raft::Term;
-use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State, StatusCode};
+use rootbook_rpc::{CallError, Peer, Refusal, Role, Route, State};
 use rootbook_store::History;
 use tokio::time::{Instant, sleep};
 
@@ -461,24 +461,5 @@ async fn ask_peers(node: &Node) -> Peers {
 
 async fn ask_peer(node: &Node, peer: &Peer) -> Result<RollbackAnswer, CallError> {
     let (uptime, patience) = (node.witnesses.started.elapsed(), node.witnesses.call_patience());
-    match peer.post_json(Route::RollbackAnswer.path(), &uptime).timeout(patience).json().await {
-        Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => {}
-        answer => return answer,
-    }
-    // Release 0.3.0 has another call, which does not say who showed what.
-    let call = peer.post_json("/v1/testimony", &Duration::MAX).timeout(patience);
-    let headers: Vec<SignedHeader> = call.json().await?;
-    let status: Status = peer.get(Route::Status.path()).timeout(patience).json().await?;
-    Ok(RollbackAnswer {
-        reach: if status.relayed { Reach::Followed } else { Reach::Unfollowed },
-        former_witnesses: BTreeSet::new(),
-        is_empty: false,
-        shown: Vec::new(),
-        ever_shown: headers.into_iter().map(|seen| (peer.name().to_owned(), seen)).collect(),
-        boot: None,
-        passed_with: Boots::new(),
-        term: None,
-        doubted_term: None,
-        sealed: None,
-    })
+    peer.post_json(Route::RollbackAnswer.path(), &uptime).timeout(patience).json().await
 }
