@@ -1002,6 +1002,7 @@ components:
         time_ms: {$ref: "#/components/schemas/Time", description: The time in that batch's header.}
         leader: {type: boolean}
         detail: {type: [string, "null"], description: "Why it is in its state, for people."}
+        lacks: {type: string, description: "`signing-key` if it is level and votes, but cannot sign."}
         term: {$ref: "#/components/schemas/Count"}
         archived: {type: [integer, "null"], description: The newest batch that its archive has synced.}
         stored: {$ref: "#/components/schemas/BatchNumber", description: "The store has every batch up to this one. It is left out while the node cannot tell, and falls if the store is put back."}

@@ -54,7 +54,7 @@ pub use rules::survivors::{Survivor, Survivors};
 pub use run::{Error, run, run_on};
 pub use settings::Settings;
 pub use split::{run_worker, run_worker_on};
-pub use status::{LACKS_SIGNING_KEY, Status};
+pub use status::Status;
 pub use storing::keeper_node::{KeeperNodeSettings, run_keeper};
 pub use storing::orders::order_for;
 pub use succession::{NewLog, SuccessionOrder};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rootbook_books::without_amounts;
 use rootbook_protocol::{BatchNumber, PublicKey};
 use rootbook_raft::{MemberState, Phase, Term};
-use rootbook_rpc::{NodeStatus, Role, State};
+use rootbook_rpc::{Lack, NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
 
 use crate::node::Node;
@@ -14,7 +14,7 @@ use crate::rollback::{Reach, Why};
 use crate::storing::queue;
 
 /// The detail of a node that would otherwise be ready.
-pub const LACKS_SIGNING_KEY: &str = "it lacks the signing key in force: copy the signing keys from \
+const LACKS_SIGNING_KEY: &str = "it lacks the signing key in force: copy the signing keys from \
     another ledger node, and restart it";
 
 /// What every node reports, and what only a ledger node has.
@@ -105,6 +105,7 @@ pub fn status(node: &Node) -> Status {
     let witnessed = node.witnesses.have_vouched();
     let store = node.stored.standing();
     let anchor_trouble = node.anchor.trouble();
+    let mut lacks = None;
     let (state, detail) = match state {
         State::Ready | State::Joining if log.phase == Phase::Voting && anchor_trouble.is_some() => {
             (State::Stale, anchor_trouble.clone())
@@ -131,6 +132,7 @@ pub fn status(node: &Node) -> Status {
             if let Some(key) = view.as_ref().map(|view| view.newest.header.next_key)
                 && !node.keys.public().contains(&key) =>
         {
+            lacks = Some(Lack::SigningKey);
             (State::Stale, Some(LACKS_SIGNING_KEY.into()))
         }
         State::Ready if let Some(cause) = node.trouble_with_signing() => {
@@ -161,6 +163,7 @@ pub fn status(node: &Node) -> Status {
             stored_id: store.newest.map(|(_, id)| id),
             leader,
             detail,
+            lacks,
             rejected: stop
                 .or(rejected
                     .map(|(id, why)| without_amounts(&format!("id {id} was rejected: {why}")))),

@@ -76,7 +76,7 @@ pub use roster::{ADMIN, APPROVER, BACKUP, DESK, MONITOR, Member, Part, Role, Ros
 pub use roster_sync::{MAX_ROSTER_BYTES, RosterOffer, RosterSync};
 pub use routes::{Params, PortKind, Route};
 pub use server::{Caller, Server};
-pub use status::{NodeStatus, State};
+pub use status::{Lack, NodeStatus, State};
 pub use tls::certificates_in;
 pub use traces::MOST_NOTES;
 pub use transport::Transport;

@@ -33,6 +33,19 @@ impl fmt::Display for State {
     }
 }
 
+/// What keeps a node that is level from standing in for another of its kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Lack {
+    /// A ledger node votes, and cannot sign.
+    SigningKey,
+    /// A proof server's trust file lacks one, so it drops those cosignatures.
+    Auditor,
+    /// One that a later release knows.
+    #[serde(other)]
+    Other,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
@@ -62,6 +75,8 @@ pub struct NodeStatus {
     pub leader: bool,
     /// Why the node is in its state, for people.
     pub detail: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lacks: Option<Lack>,
     /// From a ledger node, for people: the first id after the last saved one that it has rejected.
     /// A leader gives the exchange's own reason for stopping instead, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -109,6 +124,7 @@ impl NodeStatus {
             source: None,
             leader: false,
             detail: None,
+            lacks: None,
             rejected: None,
             version: Some(crate::version().into()),
             part: None,

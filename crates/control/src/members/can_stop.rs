@@ -9,10 +9,8 @@ use rootbook_admin::services::{Absence, Demands, with_heads_for_workers};
 use rootbook_admin::sites::file::Site;
 use rootbook_client::status::{SILENT_AFTER, status, status_within};
 use rootbook_feed::Standby;
-use rootbook_follower::prover::LACKS_AN_AUDITOR;
-use rootbook_ledger::LACKS_SIGNING_KEY;
 use rootbook_rpc::newest::{PATIENCE, newest};
-use rootbook_rpc::{CallError, Member, NodeStatus, Role, Roster, State, Transport};
+use rootbook_rpc::{CallError, Lack, Member, NodeStatus, Role, Roster, State, Transport};
 use tokio::time::{Instant, sleep};
 
 use crate::Control;
@@ -70,14 +68,12 @@ impl Control {
         };
 
         let state_of = |node: &Member| states.iter().find(|one| one.name == node.name);
-        let lacks_key = |node: &&Member| {
-            state_of(node).is_some_and(|one| one.detail.as_deref() == Some(LACKS_SIGNING_KEY))
-        };
+        let lacks_key =
+            |node: &&Member| state_of(node).is_some_and(|one| one.lacks == Some(Lack::SigningKey));
         // A ledger node without the signing key still votes, so it can stand in for another such.
         let none_can_sign = of_kind(&leaving, Role::Ledger).iter().all(lacks_key);
-        let lacks_auditor = |node: &&Member| {
-            state_of(node).is_some_and(|one| one.detail.as_deref() == Some(LACKS_AN_AUDITOR))
-        };
+        let lacks_auditor =
+            |node: &&Member| state_of(node).is_some_and(|one| one.lacks == Some(Lack::Auditor));
         // Likewise a proof server that may give no receipt.
         let none_is_current = of_kind(&leaving, Role::Prover).iter().all(lacks_auditor);
         let is_ready = |member: &&Member| {

@@ -64,7 +64,6 @@ use crate::last_batches::{LastBatches, Restart};
 pub use held::Held;
 use past::Past;
 pub use past::Serving;
-pub use server::LACKS_AN_AUDITOR;
 use server::{Prover, catching_up};
 pub use settings::{PastSettings, RoundSettings, RoutingSettings, ServedSettings, Settings};
 

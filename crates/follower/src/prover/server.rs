@@ -8,7 +8,7 @@ use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
 use rootbook_io::{Host, Lane, READ_THREADS, Turns, reached};
 use rootbook_protocol::{BatchNumber, ProofRequest, SignedHeader, SigningKey, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
-use rootbook_rpc::{NodeStatus, Refusal, Role, State, StatusCode, Transport};
+use rootbook_rpc::{Lack, NodeStatus, Refusal, Role, State, StatusCode, Transport};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -42,7 +42,7 @@ const SILENT_LEDGER_WAIT: Duration = Duration::from_millis(20);
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 const DAMAGED: &str = "the proof server is repairing damaged slices";
 /// The detail of a server that drops an auditor's cosignatures.
-pub const LACKS_AN_AUDITOR: &str = "its trust.json lacks an auditor of the roster, so it may give no receipt: copy the newest there";
+const LACKS_AN_AUDITOR: &str = "its trust.json lacks an auditor of the roster, so it may give no receipt: copy the newest there";
 
 pub struct Prover {
     pub reader: Reader,
@@ -370,6 +370,7 @@ impl Prover {
                 .or_else(|| self.lacks_an_auditor().then(|| LACKS_AN_AUDITOR.into()))
                 .or_else(|| self.shortage())
                 .or_else(|| self.past.served.trouble()),
+            lacks: self.lacks_an_auditor().then_some(Lack::Auditor),
             largest_batch: Some(self.largest_batch),
             ..NodeStatus::new(name, Role::Prover, state)
         }
