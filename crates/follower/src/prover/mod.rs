@@ -159,7 +159,10 @@ pub async fn run(
         let totals = prover.totals.keep(&host, accepted_totals);
         let pins = past::tend_served(&host, prover.past.clone(), settings.served);
         let link_keys = prover.tokens.keep_keys(&host);
-        tokio::join!(catching_up, handovers, confirming, totals, pins, link_keys)
+        let links = prover.tokens.follow_stored_setting(|| {
+            prover.store().filter(|_| prover.freshness_checker.is_out_of_touch())
+        });
+        tokio::join!(catching_up, handovers, confirming, totals, pins, link_keys, links)
     };
     let answer_user = {
         // Each thread counts its own references, or every request would write to one cache line.

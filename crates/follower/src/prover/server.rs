@@ -9,6 +9,7 @@ use rootbook_io::{Host, Lane, READ_THREADS, Turns, reached};
 use rootbook_protocol::{BatchNumber, ProofRequest, SignedHeader, SigningKey, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
 use rootbook_rpc::{Lack, NodeStatus, Refusal, Role, State, StatusCode, Transport};
+use rootbook_store::HistoryStore;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -164,15 +165,19 @@ impl Prover {
             () = self.reach_head(feed) => {}
             () = halted => {}
         }
-        let slicing = self.reader.newest().map(|newest| newest.published().header().slicing);
-        let store = slicing.map(|slicing| self.past.history.unfounded(slicing));
-        self.tokens.take_later_records(store).await;
+        self.tokens.take_later_records(self.store()).await;
         // If its source is behind, it may have given a later batch before it restarted.
         let accepted = self.progress.borrow().accepted.map(|signed| signed.header.batch);
         let held = self.reader.window().map(|held| *held.end());
         accepted.into_iter().filter(|_| accepted > held).for_each(|it| self.note_answered(it));
         self.has_caught_up.store(true, Ordering::Release);
         tracing::info!(batch = held.map(|it| it.0), "caught up, and serving proofs");
+    }
+
+    /// For what lies beside the batches. `None` until the server holds a header.
+    pub fn store(&self) -> Option<HistoryStore> {
+        let slicing = self.reader.newest()?.published().header().slicing;
+        Some(self.past.history.unfounded(slicing))
     }
 
     async fn reach_head(&self, feed: &FeedClient) {

@@ -30,6 +30,7 @@ const RENEW_EVERY: Duration = Duration::from_secs(3600);
 const KEYS_WAIT: Duration = Duration::from_secs(1);
 const LEDGER_PATIENCE: Duration = Duration::from_millis(800);
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
+const LOOK_IN_STORE_EVERY: Duration = Duration::from_secs(10);
 /// An issuer whose clock is further ahead would make links that last too long.
 const MOST_AHEAD_MS: u64 = 60_000;
 
@@ -187,6 +188,27 @@ impl Tokens {
             && let Ok(Ok(later)) = timeout(STORE_PATIENCE, stored_records(&store, sync.due())).await
         {
             take(later).await;
+        }
+    }
+
+    /// A running server that no member reaches would likewise honour old links. `store_if_cut_off` gives
+    /// the store only then, since reading it costs a request for each record.
+    pub async fn follow_stored_setting(
+        &self,
+        store_if_cut_off: impl Fn() -> Option<HistoryStore>,
+    ) -> Infallible {
+        let sync = self.transport.record_sync();
+        loop {
+            sleep(LOOK_IN_STORE_EVERY).await;
+            let Some(store) = store_if_cut_off() else { continue };
+            let Ok(Ok(later)) = timeout(STORE_PATIENCE, stored_records(&store, sync.due())).await
+            else {
+                continue;
+            };
+            // Any other change can wait for a member. One of a restore would shut this witness out.
+            if later.last().is_some_and(|it| it.record().links_last_ms != sync.links_last_ms()) {
+                let _tried_again_next_time = sync.offers.ask(later).await;
+            }
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rootbook_io::Tcp;
 use rootbook_protocol::BatchId;
 use rootbook_rpc::{Peer, header};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::shell::{Ran, Running, Shell, eventually};
@@ -121,6 +122,34 @@ fn a_proof_server_learns_of_the_setting_before_it_answers_and_keeps_it_without_t
     prove(&shell, "1001 USDT", &link).fails_with("only the assets that it names");
 }
 
+fn until_the_store_has_the_setting(shell: &Shell) {
+    let mut search = std::process::Command::new("grep");
+    search.args(["-rqa", "links_last_ms"]);
+    search.arg(shell.path("c/store/forever"));
+    eventually("the store has the record", || search.status().unwrap().success());
+}
+
+/// It once read the store only at its start.
+#[test]
+fn a_running_proof_server_that_reaches_no_member_learns_of_the_setting_from_the_store() {
+    let shell = Shell::with_cluster(SMALL);
+    std::fs::rename(shell.path("c/prover-1"), shell.path("prover-1")).unwrap();
+    let config = shell.read("prover-1/node.toml").replace("\"store\"", "\"c/store\"");
+    shell.write("prover-1/node.toml", config);
+    let start = |name: &str| shell.start(&format!("node c/{name}"));
+    let others = ["ledger-1", "ledger-2", "ledger-3", "relay-1", "auditor-1"].map(start);
+    let prover = shell.start("node prover-1");
+    let old = printed(&shell, "link -c c 1001 BTC");
+    eventually("it proves", || prove(&shell, "1001 BTC", &old).code == Some(0));
+
+    prover.signal(Signal::STOP);
+    shell.run("links -c c --last 1hour").succeeds();
+    until_the_store_has_the_setting(&shell);
+    drop(others);
+    prover.signal(Signal::CONT);
+    eventually("it refuses", || prove(&shell, "1001 BTC", &old).stderr.contains("no token"));
+}
+
 /// It once took the word of its relay, which was down with it, and went only by records that it had saved.
 #[test]
 fn a_proof_server_that_can_save_no_record_learns_of_the_setting_from_the_store() {
@@ -138,10 +167,7 @@ fn a_proof_server_that_can_save_no_record_learns_of_the_setting_from_the_store()
     drop(site);
 
     shell.run("links -c c --last 1hour").succeeds();
-    let mut search = std::process::Command::new("grep");
-    search.args(["-rqa", "links_last_ms"]);
-    search.arg(shell.path("c/store/forever"));
-    eventually("the store has the record", || search.status().unwrap().success());
+    until_the_store_has_the_setting(&shell);
     drop(others);
     let records = shell.list("prover-1").into_iter().filter(|it| it.starts_with("control-"));
     let in_the_way = format!("prover-1/control-{}.json/folder", records.count());
