@@ -20,7 +20,7 @@ import time
 from collections.abc import Callable
 from contextlib import chdir
 from datetime import UTC, datetime, timedelta
-from itertools import count
+from itertools import count, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -207,7 +207,9 @@ def measure() -> bool:
                 f"  closed at {closed:%T.%f}, and took {1000 * (saved - at):.0f} ms. The worst sleep was"
                 f" {sleeps.worst_ms(at, saved):.0f} ms over, and sync took {syncs.worst_ms(at, saved):.0f}"
             )
-    print(f"{len(late)} of {len(roots)} roots late")
+    # A slow root may only have queued behind others.
+    gap = max(later - earlier for earlier, later in pairwise(load.saved))
+    print(f"{len(late)} of {len(roots)} roots late, and at most {gap:.1f} s between two")
     return not late
 
 
