@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
 """A proof server is cut off from every member and from the store while `links --last` ends all links. In the control, it is not."""
-import signal
-
 from lib import *
 
 
@@ -11,13 +9,12 @@ def trial():
         leaked = must("key", "-c", s.c, "alice").stdout.strip()
         need(wait(lambda: "1000" in s.prove_with(leaked).stdout, 20), "the link never worked")
         # A pause, and then the end of all else, look to it like a cut.
-        prover = s.nodes["prover-1"]
         if not CONTROL:
-            prover.send_signal(signal.SIGSTOP)
+            s.pause("prover-1")
         must("links", "-c", s.c, "--last", "5seconds")
         s.kill(*(name for name in s.nodes if name != "prover-1"))
-        (s.c / "store").rename(s.home / "store")
-        prover.send_signal(signal.SIGCONT)
+        s.store.rename(s.home / "store")
+        s.resume("prover-1")
         if wait(lambda: "no token" in s.prove_with(leaked).stderr, 30):
             return None
         proved = s.prove_with(leaked)
