@@ -2,12 +2,13 @@
 //! `journal/packing-a-million.md`.
 //!
 //! ```sh
-//! cargo run --release -p rootbook-store --example pack_rate -- SLICES BATCHES [MS MB_PER_S]
+//! cargo run --release -p rootbook-store --example pack_rate -- SLICES BATCHES [MS MB_PER_S [BUCKET]]
 //! ```
 //!
 //! `SLICES` of the ledger's 64 are made, and the store is in memory. So `64 128` is two whole small
 //! blocks, in 7 GB, and `1 2048` is a 64th of a medium one. Each request may be made to take `MS`
-//! milliseconds, and its bytes' time at `MB_PER_S`.
+//! milliseconds, and its bytes' time at `MB_PER_S`. With an empty `BUCKET`, such as
+//! `s3://books/run-1`, the store is there, and a keeper node does the work as it would beside etcd.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,12 +23,14 @@ use rayon::prelude::*;
 use rootbook_hash::Lanes;
 use rootbook_io::{Host, NoDisk, Threads};
 use rootbook_model::{LEDGER, LEDGER_SEEDS, Model, Write, key};
-use rootbook_objects::{Creation, MemoryStore, Objects, StoreError, async_trait};
+use rootbook_objects::{Access, Creation, Location, MemoryStore, Objects, StoreError, async_trait};
 use rootbook_protocol::{
     Amount, BatchId, BatchNumber, Blinder, Digest, OpenRecord, Published, SignedHeader,
     SliceSummary, Slicing, Tag, encode_slice,
 };
-use rootbook_store::{History, Keeper, KeeperSettings, Kept, Name, Owner, Policy, Run};
+use rootbook_store::{
+    Helper, History, Keeper, KeeperSettings, Kept, Made, Name, Owner, Policy, Run, Share,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 const ENTRIES_A_SLICE: u64 = 300_000_000 / 64;
@@ -38,20 +41,28 @@ struct Mark {
     folder: &'static str,
     at: Instant,
     cpu: Duration,
+    reads: Reads,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reads {
+    count: u64,
+    took: Duration,
 }
 
 struct Timed {
-    memory: Arc<dyn Objects>,
+    objects: Arc<dyn Objects>,
     round_trip: Duration,
     bytes_per_s: f64,
     marks: Mutex<Vec<Mark>>,
+    reads: Mutex<Reads>,
 }
 
 impl Timed {
     fn mark(&self, folder: &'static str) {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
         let cpu = Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32);
-        self.marks.lock().push(Mark { folder, at: Instant::now(), cpu });
+        self.marks.lock().push(Mark { folder, at: Instant::now(), cpu, reads: *self.reads.lock() });
     }
 
     async fn carry(&self, bytes: usize) {
@@ -69,7 +80,7 @@ impl Objects for Timed {
         if let Some(manifest @ Name::Manifest(_)) = Name::parse(name) {
             self.mark(manifest.folder());
         }
-        self.memory.create(name, bytes).await
+        self.objects.create(name, bytes).await
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
@@ -77,8 +88,12 @@ impl Objects for Timed {
     }
 
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, StoreError> {
-        let found = self.memory.read_range(name, range).await?;
+        let began = Instant::now();
+        let found = self.objects.read_range(name, range).await?;
         self.carry(found.as_ref().map_or(0, Bytes::len)).await;
+        let reads = &mut *self.reads.lock();
+        reads.count += 1;
+        reads.took += began.elapsed();
         Ok(found)
     }
 
@@ -88,21 +103,24 @@ impl Objects for Timed {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<String>, StoreError> {
-        self.memory.list(prefix, after, limit).await
+        self.objects.list(prefix, after, limit).await
     }
 
     async fn remove(&self, name: &str) -> Result<(), StoreError> {
-        self.memory.remove(name).await
+        self.objects.remove(name).await
     }
 }
 
 /// As a ledger node of 32 GiB, which trusts every header.
-struct LedgerNode;
+struct LedgerNode {
+    stored: BatchNumber,
+    keeper_node: Option<Helper>,
+}
 
 #[async_trait]
 impl Owner for LedgerNode {
     fn stored(&self) -> Option<BatchNumber> {
-        None
+        Some(self.stored)
     }
 
     async fn trusts(&self, _: &SignedHeader) -> bool {
@@ -111,6 +129,15 @@ impl Owner for LedgerNode {
 
     fn memory_bytes(&self) -> u64 {
         (32 << 30) / 10
+    }
+
+    fn keeper_nodes(&self) -> Vec<String> {
+        self.keeper_node.iter().map(|_| "keeper-1".into()).collect()
+    }
+
+    async fn ask_keeper_node(&self, _: &str, share: &Share) -> Result<Made, String> {
+        let helper = self.keeper_node.as_ref().expect("only a node that was named is asked");
+        helper.work_on(share).await.map_err(|failure| failure.to_string())
     }
 }
 
@@ -158,42 +185,56 @@ async fn fill(kept: &Kept, mut published: Published, batches: u64) -> Result<()>
 #[tokio::main]
 async fn main() -> Result<()> {
     let numbers: Vec<u64> =
-        std::env::args().skip(1).map(|it| it.parse()).collect::<Result<_, _>>()?;
+        std::env::args().skip(1).take(4).map(|it| it.parse()).collect::<Result<_, _>>()?;
+    let bucket = std::env::args().nth(5).map(|it| it.parse::<Location>()).transpose()?;
     let (slices, batches, ms, bytes_per_s) = match numbers[..] {
         [slices, batches] => (slices, batches, 0, f64::INFINITY),
         [slices, batches, ms, mb_per_s] => (slices, batches, ms, mb_per_s as f64 * 1e6),
-        _ => bail!("usage: pack_rate SLICES BATCHES [MS MB_PER_S]"),
+        _ => bail!("usage: pack_rate SLICES BATCHES [MS MB_PER_S [BUCKET]]"),
     };
     let genesis = Model::new(slices.ilog2() as u8).commit(&[Write::row("any", "BTC", 1)]).sign();
-    let memory = MemoryStore::new(0);
+    let host = Host { workers: Arc::new(Threads::new(0)?), ..Host::inline(NoDisk) };
+    let objects = match &bucket {
+        Some(bucket) => bucket.objects(&Access::from_environment(".", host.workers.clone()))?,
+        None => MemoryStore::new(0).objects(),
+    };
     let policy = Policy::new(vec![Run::FROM_GENESIS], Policy::DEFAULT_KEEP_MS);
     let kept =
-        History::new(memory.objects(), LEDGER).found(genesis.header().slicing, policy).await?;
+        History::new(objects.clone(), LEDGER).found(genesis.header().slicing, policy).await?;
     fill(&kept, genesis, batches).await?;
 
     let timed = Arc::new(Timed {
-        memory: memory.objects(),
+        objects: objects.clone(),
         round_trip: Duration::from_millis(ms),
         bytes_per_s,
         marks: Mutex::default(),
+        reads: Mutex::default(),
     });
-    let host = Host { workers: Arc::new(Threads::new(0)?), ..Host::inline(NoDisk) };
     let history = History::new(timed.clone(), LEDGER);
-    let keeper = Keeper::new(&host, history, Arc::new(LedgerNode), KeeperSettings::default());
+    let settings = KeeperSettings::default();
+    let keeper_node = bucket
+        .map(|_| Helper::new(&host, history.clone(), settings, 16 << 30).away_from_the_anchor());
+    let owner = LedgerNode { stored: BatchNumber(batches), keeper_node };
+    let keeper = Keeper::new(&host, history, Arc::new(owner), settings);
     timed.mark("");
     keeper.catch_up().await?;
 
     let changes = (CHANGES_A_SLICE as u64 * slices * batches) as f64;
-    let marks = timed.marks.lock();
+    let marks = std::mem::take(&mut *timed.marks.lock());
     let ends =
         Vec::from_iter(marks.chunk_by(|one, next| one.folder == next.folder).flat_map(<[_]>::last));
     for (before, end) in ends.iter().zip(&ends[1..]) {
         let cpu_ns = (end.cpu - before.cpu).as_nanos() as f64 / changes;
         let rate = changes / 1e6 / (end.at - before.at).as_secs_f64();
         println!("{} {cpu_ns:.0} ns of CPU a change, {rate:.2} million a second", end.folder);
+        let reads = end.reads.count - before.reads.count;
+        let at_once = (end.reads.took - before.reads.took).div_duration_f64(end.at - before.at);
+        println!("{} {reads} reads, {at_once:.1} at once on average", end.folder);
     }
     let mut sum = crc32fast::Hasher::new();
-    memory.contents().values().for_each(|bytes| sum.update(bytes));
+    for name in objects.list("", None, usize::MAX).await? {
+        sum.update(&objects.read(&name).await?.unwrap_or_default());
+    }
     println!("all objects: {:08x}", sum.finalize());
     Ok(())
 }

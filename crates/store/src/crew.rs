@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::Either;
 use futures::{StreamExt, TryStreamExt, stream};
-use rootbook_io::{Gauge, Lane, Workers, drive};
+use rootbook_io::{Counter, Gauge, Lane, Workers, drive};
 
 use crate::error::HistoryError;
 
@@ -18,8 +18,16 @@ pub(crate) struct Crew {
     pub workers: Arc<dyn Workers>,
     /// It is passed only if one piece of work takes more.
     pub memory_bytes: u64,
-    pub held_bytes: Gauge,
+    pub meters: Meters,
     pub is_behind: Arc<dyn Fn() -> bool + Send + Sync>,
+}
+
+/// Those of one chore.
+#[derive(Clone)]
+pub(crate) struct Meters {
+    pub held_bytes: Gauge,
+    pub read_window: Gauge,
+    pub parts: Counter,
 }
 
 struct Held(Gauge, f64);
@@ -36,11 +44,17 @@ impl Crew {
         bytes: u64,
         work: impl Future<Output = T> + Send + 'static,
     ) -> T {
-        self.held_bytes.inc_by(bytes as f64);
-        let _held = Held(self.held_bytes.clone(), bytes as f64);
+        self.meters.held_bytes.inc_by(bytes as f64);
+        let _held = Held(self.meters.held_bytes.clone(), bytes as f64);
         let lane = if (self.is_behind)() { Lane::OverduePacking } else { Lane::Packing };
         drive(self.workers.clone(), lane, work).await
     }
+}
+
+/// How many works, each of which holds about `bytes_each`, are done side by side.
+pub(crate) fn at_once(crew: Option<&Crew>, bytes_each: u64) -> usize {
+    let fitting = |crew: &Crew| (crew.memory_bytes / bytes_each.max(1)).clamp(1, MOST_AT_ONCE);
+    crew.map_or(AT_ONCE_IN_PLACE, |crew| fitting(crew) as usize)
 }
 
 /// Does all of `works`, each of which holds about `bytes_each`, and gives their results in order. With
@@ -54,8 +68,7 @@ where
     T: Send + 'static,
     F: Future<Output = Result<T, HistoryError>> + Send + 'static,
 {
-    let fitting = |crew: &Crew| (crew.memory_bytes / bytes_each.max(1)).clamp(1, MOST_AT_ONCE);
-    let at_once = crew.map_or(AT_ONCE_IN_PLACE, |crew| fitting(crew) as usize);
+    let at_once = at_once(crew, bytes_each);
     let start = |(place, work): (usize, F)| {
         let work = async move { Ok::<_, HistoryError>((place, work.await?)) };
         match crew {

@@ -8,6 +8,7 @@ mod chore;
 mod delays;
 mod helping;
 mod jobs;
+mod metering;
 mod remaking;
 mod reserving;
 mod scrubbing;
@@ -23,7 +24,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use parking_lot::Mutex;
-use rootbook_io::{Counter, Gauge, Host, Metrics};
+use rootbook_io::{Counter, Gauge, Host};
 use rootbook_protocol::BatchNumber;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -31,6 +32,7 @@ use tokio::time::{Instant, sleep};
 use self::chore::Chore;
 use self::delays::Delays;
 pub use self::helping::Helper;
+use self::metering::JobMetrics;
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
 use crate::names::{Layer, Name};
@@ -68,7 +70,7 @@ pub struct Keeper {
     done: Mutex<[Option<(Kept, BatchNumber)>; Chore::LABELS.len()]>,
     delays: Delays,
     dealt: Arc<AtomicUsize>,
-    held_bytes: Gauge,
+    jobs: JobMetrics,
     faults: Gauge,
     mended: Counter,
     removed: Counter,
@@ -114,11 +116,6 @@ fn is_urgent(name: Name) -> bool {
     }
 }
 
-fn held_bytes(metrics: &Metrics) -> Gauge {
-    metrics
-        .gauge("keeper_memory_bytes", "What is set aside for the parts of layers that are in hand")
-}
-
 impl Keeper {
     pub fn new(
         host: &Host,
@@ -135,7 +132,7 @@ impl Keeper {
             done: Mutex::default(),
             delays: Delays::new(metrics),
             dealt: Arc::default(),
-            held_bytes: held_bytes(metrics),
+            jobs: JobMetrics::new(metrics),
             faults: metrics.gauge("store_faults", "Lost or damaged objects that cannot be mended"),
             mended: metrics.counter("store_mended", "Lost or damaged objects written again"),
             removed: metrics.counter("store_removed", "Objects removed as no longer kept"),

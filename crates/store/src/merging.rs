@@ -22,6 +22,7 @@ const STEP_BITS: usize = 3;
 const HASHED_AT_ONCE: usize = 32;
 
 /// A stretch in the form of a chunk.
+#[derive(Clone)]
 pub struct Source(Stretch);
 
 struct Cursor<'a> {
@@ -58,6 +59,10 @@ impl Source {
         let encode = |version| versions::encode_entry(&[version], stretch.first, &mut bytes);
         stretch.visit(&[stretch.prefix], encode)?;
         Ok(Self(Stretch { bytes: bytes.into(), form: Form::Chunk, ..stretch }))
+    }
+
+    pub fn overlaps(&self, prefix: Prefix) -> bool {
+        self.0.prefix.numbers_at(prefix.depth()).contains(&prefix.number())
     }
 
     fn start(&self) -> u64 {

@@ -10,12 +10,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rootbook_io::Gauge;
 use rootbook_objects::{Creation, Objects, StoreError, StoreErrorKind, async_trait};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 use tokio::time::Instant;
 
 const FEWEST: usize = 2;
 const MOST: usize = 512;
+/// At 20 MB/s each, they fill a link.
+const FEWEST_APART: f64 = 16.0;
 /// A read of this much more is expected to take as long again.
 const BYTES_PER_ROUND_TRIP: f64 = 2e6;
 /// Half of what a bucket waits for.
@@ -35,6 +38,9 @@ type Answer = Result<Option<Bytes>, StoreError>;
 pub enum Pace {
     /// Somebody waits for the result.
     Brisk,
+    /// As `Brisk`, for a keeper whose store no root waits for. Its small reads make its large ones seem
+    /// late, so only failures bring it below [`FEWEST_APART`].
+    Apart,
     /// For work that goes on all day beside the roots.
     Gentle,
     /// As `Brisk`, for a node whose callers may come back in a crowd when the store has changed.
@@ -46,7 +52,7 @@ pub enum Pace {
 impl Pace {
     fn first_size(self) -> usize {
         match self {
-            Self::Brisk | Self::Serving => 32,
+            Self::Brisk | Self::Apart | Self::Serving => 32,
             Self::Gentle | Self::Bulk => FEWEST,
         }
     }
@@ -56,6 +62,7 @@ impl Pace {
 struct Window {
     pace: Pace,
     size: f64,
+    shown_size: Gauge,
     /// The semaphore's, taken or not. Those over `size` go as their reads end.
     permits: usize,
     /// The time of the quickest answer, and when that came.
@@ -90,7 +97,7 @@ impl Window {
         let ms = Duration::from_millis;
         let usual = self.usual.unwrap_or(quickest).min(2 * quickest + ms(40));
         NEVER_PROMPT.min(match self.pace {
-            Pace::Brisk | Pace::Serving => usual + usual.min(FAR) + ms(40),
+            Pace::Brisk | Pace::Apart | Pace::Serving => usual + usual.min(FAR) + ms(40),
             Pace::Gentle | Pace::Bulk => usual * 5 / 4 + ms(5),
         })
     }
@@ -98,7 +105,7 @@ impl Window {
     fn quickest_after(&mut self, took: Duration, was_alone: bool) -> Duration {
         let quickest = match (self.quickest.filter(|(known, _)| *known < took), self.pace) {
             (None, _) => took,
-            (Some((known, at)), Pace::Brisk | Pace::Serving)
+            (Some((known, at)), Pace::Brisk | Pace::Apart | Pace::Serving)
                 if was_alone && at.elapsed() > MEMORY =>
             {
                 took.min(FAR).max(known)
@@ -135,11 +142,14 @@ impl Window {
         // One step for each answer is too slow for a store that has just turned slow.
         let has_turned = matches!(self.pace, Pace::Serving) && room < 0.5;
         let stepped = if has_turned { shown } else { self.size + room.min(4.0) - 1.0 };
-        self.resize(stepped.clamp(shown.min(self.size), shown.max(self.size)));
+        let size = stepped.clamp(shown.min(self.size), shown.max(self.size));
+        let least = if matches!(self.pace, Pace::Apart) { FEWEST_APART } else { 0.0 };
+        self.resize(size.max(least.min(self.size)));
     }
 
     fn resize(&mut self, size: f64) {
         self.size = size.clamp(FEWEST as f64, MOST as f64);
+        self.shown_size.set(self.size.ceil());
     }
 }
 
@@ -164,6 +174,7 @@ impl Shared {
         let window = Window {
             pace,
             size: permits as f64,
+            shown_size: Gauge::default(),
             permits,
             quickest: None,
             usual: None,
@@ -275,6 +286,12 @@ impl Paced {
         Self { pace, reads, writes, large_writes: Shared::new(objects, Pace::Bulk) }
     }
 
+    /// Has `gauge` follow the size of the window for reads.
+    pub(crate) fn showing(self, gauge: Gauge) -> Self {
+        self.reads.window.lock().shown_size = gauge;
+        self
+    }
+
     /// A read is a task of its own. Otherwise one whose caller is busy hashing would seem slow, and
     /// those of a stream that is not being polled could fill the window for ever. Once sent, it keeps
     /// its place even if its caller leaves, since it is still in the store's queue.
@@ -316,7 +333,9 @@ impl Objects for Paced {
         match self.pace {
             Pace::Gentle | Pace::Bulk => writes.ask(send, |_| Some(bytes.len()), pending()).await,
             // An uploader or a command goes by its own count.
-            Pace::Brisk | Pace::Serving => self.writes.objects.create(name, bytes).await,
+            Pace::Brisk | Pace::Apart | Pace::Serving => {
+                self.writes.objects.create(name, bytes).await
+            }
         }
     }
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rootbook_io::reached;
 use rootbook_protocol::{Encoded, Header};
+use tokio::sync::OnceCell;
 
-use crate::crew::side_by_side;
+use crate::crew::{at_once, side_by_side};
 use crate::error::HistoryError;
 use crate::front::{Front, check_chain};
 use crate::layers::Manifest;
@@ -39,18 +40,52 @@ struct Packing {
     fronts: Vec<Front>,
 }
 
+/// Neighbouring parts, whose sources are read together. A store with erasure codes reads whole stripes,
+/// however little is asked of them. See `journal/packing-a-million.md`.
+struct Neighbours {
+    prefix: Prefix,
+    /// `None` if some are damaged, which may be none that a given part needs.
+    sources: OnceCell<Option<Vec<Source>>>,
+}
+
 impl Packing {
+    async fn read(&self, prefix: Prefix) -> Result<Vec<Source>, HistoryError> {
+        let sources = Mutex::new(Vec::new());
+        let sink = &|stretch| Source::of(stretch).map(|source| sources.lock().push(source));
+        self.store.read_sources(self.span, &self.fronts, prefix, sink).await?;
+        Ok(sources.into_inner())
+    }
+
+    async fn sources(
+        &self,
+        prefix: Prefix,
+        neighbours: Arc<Neighbours>,
+    ) -> Result<Vec<Source>, HistoryError> {
+        let read_all = async || match self.read(neighbours.prefix).await {
+            Err(failure) if failure.calls_for_another_copy() && neighbours.prefix != prefix => {
+                Ok(None)
+            }
+            answer => answer.map(Some),
+        };
+        match neighbours.sources.get_or_try_init(read_all).await? {
+            Some(all) => Ok(all.iter().filter(|it| it.overlaps(prefix)).cloned().collect()),
+            None => self.read(prefix).await,
+        }
+    }
+
     /// Gives the number of the copy that has it.
-    async fn part(self: Arc<Self>, prefix: Prefix) -> Result<u8, HistoryError> {
-        let Self { store, span, shape, parts, fronts } = &*self;
+    async fn part(
+        self: Arc<Self>,
+        prefix: Prefix,
+        neighbours: Arc<Neighbours>,
+    ) -> Result<u8, HistoryError> {
+        let Self { store, span, shape, parts, .. } = &*self;
         let part = store.part(Layer::of(*span), *shape, prefix);
         let bytes = match parts {
             Parts::Missing if store.has_only_first_copy(part.name()).await? => return Ok(0),
             Parts::Missing | Parts::All => {
-                let sources = Mutex::new(Vec::new());
-                let sink = &|stretch| Source::of(stretch).map(|source| sources.lock().push(source));
-                store.read_sources(*span, fronts, prefix, sink).await?;
-                merge(part, span.batches(), sources.into_inner()).map_err(|error| {
+                let sources = self.sources(prefix, neighbours).await?;
+                merge(part, span.batches(), sources).map_err(|error| {
                     HistoryError::Mismatch(format!("a source of {} ({error})", part.name()))
                 })?
             }
@@ -58,7 +93,9 @@ impl Packing {
                 part.encode(&source.gather(*run, span.batches(), &[prefix]).await?)
             }
         };
-        store.put(part.name(), bytes).await
+        let copy = store.put(part.name(), bytes).await?;
+        store.crew.iter().for_each(|crew| _ = crew.meters.parts.inc());
+        Ok(copy)
     }
 }
 
@@ -153,7 +190,15 @@ impl HistoryStore {
         let Packing { span, shape, .. } = packing;
         let packing = Arc::new(packing);
         let bytes_each = BYTES_PER_VERSION * shape.versions_at(shape.part_depth);
-        let parts = share.at(shape.part_depth).map(move |prefix| packing.clone().part(prefix));
+        // Half of those in hand, so that some are read while others are written.
+        let together = (at_once(self.crew.as_ref(), bytes_each) / 2).max(1).ilog2() as usize;
+        let parts = share.at(share.depth().max(shape.part_depth.saturating_sub(together)));
+        let parts = parts.flat_map(move |prefix| {
+            let packing = packing.clone();
+            let neighbours = Arc::new(Neighbours { prefix, sources: OnceCell::new() });
+            (prefix.at(shape.part_depth))
+                .map(move |it| packing.clone().part(it, neighbours.clone()))
+        });
         let copies = side_by_side(self.crew.as_ref(), bytes_each, parts).await?;
         let mut all = vec![0; 1 << shape.part_depth];
         all[share.first_at(shape.part_depth).number() as usize..][..copies.len()]

@@ -107,6 +107,13 @@ impl HistoryStore {
         Self { unpaced: objects, ..Self::over_paced(paced, ledger, slicing) }
     }
 
+    /// The same ledger in `objects`, for one of a keeper's jobs.
+    pub(crate) fn for_job(&self, objects: Arc<dyn Objects>, pace: Pace, crew: Crew) -> Self {
+        let paced = Paced::new(objects.clone(), pace).showing(crew.meters.read_window.clone());
+        let store = Self::over_paced(Arc::new(paced), self.ledger, self.slicing);
+        Self { unpaced: objects, crew: Some(crew), ..store }
+    }
+
     /// For `objects` whose reads are [paced](Paced) already.
     pub(crate) fn over_paced(
         objects: Arc<dyn Objects>,

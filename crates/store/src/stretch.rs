@@ -15,6 +15,7 @@ pub type RawSink<'a> = &'a (dyn Fn(Stretch) -> Result<(), DecodeError> + Sync);
 /// The same for the versions of each.
 pub type Sink<'a> = &'a (dyn Fn(&[Version]) + Sync);
 
+#[derive(Clone)]
 pub struct Stretch {
     pub bytes: Bytes,
     pub form: Form,

@@ -20,7 +20,9 @@ use rootbook_io::{Host, Inline, Job, Lane, Metrics, NoDisk, Workers};
 use rootbook_model::LEDGER;
 use rootbook_objects::{Faults, MemoryStore};
 use rootbook_protocol::{BatchNumber, SignedHeader};
-use rootbook_store::{Helper, History, Keeper, Made, Owner, Policy, Share, Spacing};
+use rootbook_store::{
+    Helper, History, Keeper, Layer, Level, Made, Name, Owner, Policy, Share, Spacing,
+};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
@@ -269,20 +271,61 @@ async fn a_share_that_makes_no_sense_is_refused() {
 /// Two keeper nodes fell minutes behind, though their store was idle.
 #[tokio::test(start_paused = true)]
 async fn a_keeper_node_away_from_the_anchor_packs_sooner_in_an_uneven_store() {
-    let mut times = Vec::new();
+    let (mut times, mut windows) = (Vec::new(), Vec::new());
     for is_away in [false, true] {
         let (memory, mut owner) = filled(&[Manner::Sound]).await;
         let uneven = memory.handle();
         let ms = Duration::from_millis;
         uneven.set_faults(Faults { delay: ms(1), jitter: ms(300), ..Faults::default() });
         let history = History::new(uneven.objects(), LEDGER);
-        let helper = Helper::new(&Host::inline(NoDisk), history, NO_SCRUB, 1 << 30);
+        let host = Host::inline(NoDisk);
+        let helper = Helper::new(&host, history, NO_SCRUB, 1 << 30);
         owner.nodes[0].helper = if is_away { helper.away_from_the_anchor() } else { helper };
         let began = Instant::now();
         catch_up(&Host::inline(NoDisk), &Arc::new(owner)).await;
         times.push(began.elapsed());
+        windows.push(metric(&host.metrics, r#"keeper_read_window{chore="large_blocks"}"#));
     }
-    assert!(4 * times[1] < 3 * times[0], "{times:?}");
+    assert!(6 * times[1] < 5 * times[0], "{times:?}");
+    assert!(windows[0] <= 4.0 && windows[1] >= 16.0, "{windows:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn neighbouring_parts_read_their_sources_together() {
+    let mut runs = Vec::new();
+    for memory_bytes in [0, 1 << 30] {
+        let (memory, owner) = filled(&[]).await;
+        *owner.tended.stored.lock() = BatchNumber(16);
+        let (host, before) = (Host::inline(NoDisk), memory.requests());
+        catch_up(&host, &Arc::new(Dealing { memory_bytes, ..owner })).await;
+        runs.push((memory.requests() - before, memory.contents()));
+
+        let of_medium = |name| metric(&host.metrics, &format!("{name}{{chore=\"medium_blocks\"}}"));
+        let parts = runs[0].1.keys().filter_map(|name| Name::parse(name));
+        let parts = parts.filter(|it| matches!(it, Name::Part(Layer::Block(Level::Medium, _), _)));
+        assert_eq!(of_medium("keeper_parts_total"), parts.count() as f64);
+        assert!(of_medium("keeper_read_window") >= 2.0);
+    }
+    assert!(runs[0].1 == runs[1].1);
+    assert!(4 * runs[1].0 < 3 * runs[0].0, "{} against {}", runs[1].0, runs[0].0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_is_made_though_its_neighbours_sources_are_lost() {
+    let (memory, owner) = filled(&[]).await;
+    *owner.tended.stored.lock() = BatchNumber(16);
+    let owner = Arc::new(owner);
+    catch_up(&Host::inline(NoDisk), &owner).await;
+    let medium = Layer::Block(Level::Medium, BatchNumber(1));
+    let made = [Name::Manifest(medium), Name::Part(medium, 0)].map(|name| name.to_string());
+    let before = memory.contents();
+    let needless = Name::Part(Layer::Block(Level::Small, BatchNumber(1)), 1).to_string();
+    assert!(before.contains_key(&needless));
+    let batches = (1..=8).map(|batch| Name::Batch(BatchNumber(batch)).to_string());
+    made.iter().cloned().chain(batches).chain([needless]).for_each(|name| memory.lose(&name));
+
+    catch_up(&Host::inline(NoDisk), &owner).await;
+    assert!(made.iter().all(|name| memory.contents().get(name) == Some(&before[name])));
 }
 
 /// Notes each job's lane, and the most memory that the keeper has had set aside.

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use rootbook_io::{Counter, Gauge, Host, Labelled};
+use rootbook_io::{Counter, Host, Labelled};
 use rootbook_objects::Objects;
 use rootbook_protocol::{Encoded, Header};
 use tokio::sync::Semaphore;
 
+use super::metering::JobMetrics;
 use super::scrubbing::at_scrubs_pace;
-use super::{JOBS_AT_ONCE, KeeperSettings, held_bytes};
+use super::{JOBS_AT_ONCE, KeeperSettings};
 use crate::crew::Crew;
 use crate::error::{HistoryError, require};
 use crate::history::{History, Kept};
@@ -31,7 +32,7 @@ pub struct Helper {
     memory_bytes: u64,
     /// Each takes one share at a time, so no long one holds up a small block.
     queues: [Semaphore; QUEUES],
-    held_bytes: Gauge,
+    jobs: JobMetrics,
     shares: Labelled<Counter>,
 }
 
@@ -66,15 +67,14 @@ impl Helper {
             history,
             memory_bytes,
             queues: [(); QUEUES].map(|()| Semaphore::new(1)),
-            held_bytes: held_bytes(&host.metrics),
+            jobs: JobMetrics::new(&host.metrics),
             shares: host.metrics.counters("keeper_shares", shares, ["chore"]),
         }
     }
 
-    /// For a store that no root waits for. A gentle pace keeps to two reads at once where most take over
-    /// 60 ms and a few take very little, as large and small ones do.
+    /// For a store that no root waits for.
     pub fn away_from_the_anchor(self) -> Self {
-        Self { pace: Pace::Brisk, ..self }
+        Self { pace: Pace::Apart, ..self }
     }
 
     pub async fn work_on(&self, share: &Share) -> Result<Made, HistoryError> {
@@ -92,24 +92,23 @@ impl Helper {
         if !kept.store.has(newest).await? {
             return Err(HistoryError::Missing(newest));
         }
-        let made = self.store_for(&kept, share.haste).work_on(share).await?;
+        let made = self.store_for(&kept, share.haste, label).work_on(share).await?;
         self.shares.of([label]).inc();
         Ok(made)
     }
 
-    fn store_for(&self, kept: &Kept, haste: Haste) -> HistoryStore {
+    fn store_for(&self, kept: &Kept, haste: Haste, label: &str) -> HistoryStore {
         let (objects, pace) = match haste {
             Haste::Scrubbing => (self.scrubbed.clone(), Pace::Brisk),
             Haste::InTime | Haste::Behind => (self.history.patient().objects().clone(), self.pace),
         };
-        let mut store = HistoryStore::at_pace(objects, kept.store.ledger, kept.store.slicing, pace);
-        store.crew = Some(Crew {
+        let crew = Crew {
             workers: self.host.workers.clone(),
             memory_bytes: self.memory_bytes / QUEUES as u64,
-            held_bytes: self.held_bytes.clone(),
+            meters: self.jobs.of(label),
             is_behind: Arc::new(move || haste == Haste::Behind),
-        });
-        store
+        };
+        kept.store.for_job(objects, pace, crew)
     }
 }
 

@@ -16,7 +16,6 @@ use crate::retention::{Command, Policy};
 use crate::sharing::Haste;
 use crate::spacing::Spacing;
 use crate::spans::{Level, Run, Span};
-use crate::store::HistoryStore;
 use crate::verifying::Seen;
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
@@ -44,6 +43,16 @@ enum Work {
 }
 
 impl Job {
+    fn chore(self) -> Chore {
+        match self.work {
+            Work::Pack(_, span) if span.level == Level::Small => Chore::SmallBlocks,
+            Work::Pack(..) => Chore::MediumBlocks,
+            Work::Merge(_) => Chore::LargeBlocks,
+            Work::Snapshot(..) => Chore::Snapshots,
+            Work::RaiseFloor(_) => Chore::Floor,
+        }
+    }
+
     /// For a block, the batch with which it fell due.
     pub(super) fn last_batch(self) -> Option<BatchNumber> {
         match self.work {
@@ -186,7 +195,7 @@ impl Keeper {
         Crew {
             workers: self.host.workers.clone(),
             memory_bytes: self.owner.memory_bytes() / JOBS_AT_ONCE,
-            held_bytes: self.held_bytes.clone(),
+            meters: self.jobs.of(Chore::LABELS[job.chore() as usize]),
             is_behind: Arc::new(move || owner.stored() >= Some(late)),
         }
     }
@@ -194,13 +203,11 @@ impl Keeper {
     pub(super) async fn carry_out(&self, kept: &Kept, job: Job) -> Result<(), HistoryError> {
         // A job may take a million calls, and one that fails must not end it.
         let objects = self.history.patient().objects().clone();
-        let mut store =
-            HistoryStore::at_pace(objects, kept.store.ledger, kept.store.slicing, Pace::Gentle);
         let crew = self.crew(job);
         let is_behind = crew.is_behind.clone();
+        let mut store = kept.store.for_job(objects, Pace::Gentle, crew);
         store.dealer =
             Some(self.dealer(move || if is_behind() { Haste::Behind } else { Haste::InTime }));
-        store.crew = Some(crew);
         let kept = &Kept { store: store.into(), ..kept.clone() };
         match job.work {
             Work::Pack(run, span) => {
