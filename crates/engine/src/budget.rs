@@ -53,6 +53,8 @@ pub struct Budget {
     pub max_bucket: usize,
     /// The old hashes that one version of one slice may keep.
     pub undo_bytes: u64,
+    /// With old hashes down to here, no proof is [slow](SLOW_ENTRIES).
+    pub quick_level: u32,
     /// How many changes one cycle of compaction may let pile up.
     pub changes_in_a_cycle: u64,
     /// Past this, the store's changes spill to the disk. Only a window that needs more gets there.
@@ -118,8 +120,8 @@ impl Budget {
             [LARGE_BUCKET, LARGEST_BUCKET].map(|bucket| load.levels_for(2 * bucket).min(finest));
         // With old hashes down to there, a proof of an old root costs little more than a new one.
         let quick_undo_bytes = undos * load.undo_bytes(load.usual_batch, coarse);
-        let least_undo_bytes =
-            undos * load.undo_bytes(load.largest_batch, load.levels_for(2 * SLOW_ENTRIES));
+        let quick_level = load.levels_for(2 * SLOW_ENTRIES);
+        let least_undo_bytes = undos * load.undo_bytes(load.largest_batch, quick_level);
         let fixed = |levels| load.tree_bytes(levels) + window_bytes;
         let total = |levels| fixed(levels).saturating_add(least_bytes) + quick_undo_bytes;
 
@@ -175,6 +177,7 @@ impl Budget {
             levels,
             max_bucket: (LEAST_MAX_BUCKET + 4 * (entries >> levels)) as usize,
             undo_bytes: undo_bytes / undos.max(1) / load.slices,
+            quick_level,
             changes_in_a_cycle: affordable.clamp(1, thrifty),
             overlay_bytes,
             has_large_chunks: overlay_bytes.min(segment_bytes) / load.slices >= LARGE_SLICE_BYTES,

@@ -47,6 +47,7 @@ pub struct Staged<R> {
     steps: Vec<Arc<Undo>>,
     /// How many more bytes of old hashes it may keep once it is published.
     room: u64,
+    gapped_level: u32,
     /// For the cache, unless it has no use for them.
     pub flips: Option<Vec<Flip>>,
 }
@@ -59,7 +60,7 @@ impl<R> Staged<R> {
         let kept = match self.room {
             0 => None,
             room if undo.bytes() <= room => Some(undo.clone()),
-            room => undo.upper_part(room).map(Arc::new),
+            room => undo.upper_part(room, self.gapped_level).map(Arc::new),
         };
         *undo_levels = kept.as_ref().map_or(0, |kept| kept.levels.min(*undo_levels));
         match kept {
@@ -255,7 +256,8 @@ impl<R: Hashable> Slice<R> {
         let room = if is_next { self.budget.undo_bytes } else { 0 };
         let is_cached = is_next && retained.overflow.is_empty() && self.shared.is_worth_caching();
         let flips = is_cached.then(Vec::new);
-        self.staged.push_back(Staged { retained, steps: Vec::new(), room, flips });
+        let gapped_level = self.budget.quick_level;
+        self.staged.push_back(Staged { retained, steps: Vec::new(), room, gapped_level, flips });
         self.staged.back_mut().expect("it has just been pushed")
     }
 

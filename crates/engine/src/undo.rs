@@ -2,6 +2,9 @@
 //!
 //! For each changed cell in turn, a record holds the old hashes on the way down to it, without
 //! those that the cell before has too. So the first cell under a node has that node's hash.
+//!
+//! A large batch changes nearly every upper node, so nearly half of what is kept of it would be the few
+//! levels just above its deepest. Those are left out as a *gap*, and a proof hashes them again.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Release;
@@ -19,9 +22,14 @@ pub const GROUP: usize = 128;
 /// A search starts with this many nodes on each side: a cache line in all.
 const NEAR: usize = 8;
 
+/// A proof then reads 16 hashes and makes 14. A fourth level would double that, and save 6% more.
+const GAP_LEVELS: u32 = 3;
+
 pub struct Undo {
     /// The deepest level that it has.
     pub levels: u32,
+    /// How many of the levels just above that it lacks.
+    gap: u32,
     /// The changed nodes at that level, rising.
     nodes: Vec<u32>,
     /// Each one's old head if they are cells, or else empty.
@@ -64,14 +72,26 @@ fn shared_levels(levels: u32, left: u32, right: u32) -> u32 {
 impl Undo {
     /// A record with no hash yet.
     pub fn new(levels: u32, nodes: Vec<u32>, heads: Vec<Head>) -> Self {
+        Self::with_gap(levels, 0, nodes, heads)
+    }
+
+    fn with_gap(levels: u32, gap: u32, nodes: Vec<u32>, heads: Vec<Head>) -> Self {
         let groups = Vec::from_iter(nodes.chunks(GROUP).map(|_| OnceLock::new()));
-        let mut undo = Self { levels, ends: Vec::with_capacity(nodes.len()), nodes, heads, groups };
+        let ends = Vec::with_capacity(nodes.len());
+        let mut undo = Self { levels, gap, ends, nodes, heads, groups };
         let mut end = 0;
         for at in 0..undo.nodes.len() {
-            end = if at % GROUP == 0 { 0 } else { end } + (levels + 1 - undo.top(at)) as u16;
+            let above = (levels - gap).saturating_sub(undo.top(at));
+            end = if at % GROUP == 0 { 0 } else { end } + above as u16 + 1;
             undo.ends.push(end);
         }
         undo
+    }
+
+    /// A bit for each level in its gap.
+    #[inline]
+    pub fn lacking(&self) -> u64 {
+        (1 << self.levels) - (1 << (self.levels - self.gap))
     }
 
     pub fn nodes(&self) -> &[u32] {
@@ -108,7 +128,7 @@ impl Undo {
         self.groups[group.start / GROUP].set(hashes).expect("a group is saved once");
     }
 
-    /// From [`Self::top`] down. Empty if they are not saved yet.
+    /// From [`Self::top`] down, without the gap. Empty if they are not saved yet.
     #[inline]
     fn hashes(&self, at: usize) -> &[Digest] {
         let start = if at.is_multiple_of(GROUP) { 0 } else { self.ends[at - 1] };
@@ -138,13 +158,13 @@ impl Undo {
         self.nodes.iter().zip(&self.heads).for_each(|(&cell, &old)| tree.set_head(cell, old));
     }
 
-    /// Where the old hash of a node is, if the step changes that node.
+    /// Where the old hash of a node is, if the step changes that node. `level` is not in the gap.
     #[inline]
     pub fn find(&self, level: u32, node: u32) -> Option<OldHash<'_>> {
         let below = self.levels - level;
         let at = self.place_of(node << below);
         let is_changed = self.nodes.get(at).is_some_and(|first| first >> below == node);
-        is_changed.then_some(OldHash { undo: self, at, below })
+        is_changed.then_some(OldHash { undo: self, at, below: below.saturating_sub(self.gap) })
     }
 
     /// How far down the way to `node`, which is at the deepest level, the step changed anything.
@@ -205,26 +225,33 @@ impl Undo {
         size_of::<Self>() as u64 + 14 * nodes + size_of::<Digest>() as u64 * hashes
     }
 
-    /// As many of the upper levels as fit in `bytes`, if any do.
-    pub fn upper_part(&self, bytes: u64) -> Option<Self> {
+    /// As many of the upper levels as fit in `bytes`, if any do. A part that would reach no further than
+    /// `gapped_level` ends there and has a gap, if that fits.
+    pub fn upper_part(&self, bytes: u64, gapped_level: u32) -> Option<Self> {
         let mut starting_at = [0; u32::BITS as usize];
         (0..self.nodes.len()).for_each(|at| starting_at[self.top(at) as usize] += 1);
-        let (mut nodes, mut hashes) = (0, 0);
-        let fits = |&level: &u32| {
-            nodes += starting_at[level as usize];
-            hashes += nodes;
-            Self::size(nodes, hashes) <= bytes
+        let changed = |level: u32| starting_at[..=level as usize].iter().sum::<u64>();
+        let fits = |&(levels, gap): &(u32, u32)| {
+            let hashes = (1..levels - gap).chain([levels]).map(changed).sum();
+            Self::size(changed(levels), hashes) <= bytes
         };
-        let levels = (1..=self.levels).take_while(fits).last()?;
+        let whole = (1..=self.levels).map(|levels| (levels, 0)).take_while(fits).last();
+        // Every gap is in one place, so that no record lacks the level at which another ends.
+        let may_have_gap = (GAP_LEVELS + 1..self.levels).contains(&gapped_level)
+            && whole.is_none_or(|(levels, _)| levels <= gapped_level);
+        let gapped = may_have_gap.then_some((gapped_level, GAP_LEVELS)).filter(fits);
+        let (levels, gap) = gapped.or(whole)?;
         let places = Vec::from_iter((0..self.nodes.len()).filter(|&at| self.top(at) <= levels));
         let below = self.levels - levels;
         let nodes = places.iter().map(|&at| self.nodes[at] >> below).collect();
         let heads = if below == 0 { self.heads.clone() } else { Vec::new() };
-        let upper = Self::new(levels, nodes, heads);
+        let upper = Self::with_gap(levels, gap, nodes, heads);
         for group in upper.groups() {
             upper.fill(group, |at, hashes| {
                 let all = self.hashes(places[at]);
-                hashes.extend_from_slice(&all[..all.len() - below as usize]);
+                let deepest = all.len() - 1 - below as usize;
+                hashes.extend_from_slice(&all[..deepest.saturating_sub(gap as usize)]);
+                hashes.push(all[deepest]);
             });
         }
         Some(upper)

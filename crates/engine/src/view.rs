@@ -13,7 +13,7 @@ use crate::overflow::OverflowTrie;
 use crate::prefetch::Prefetcher;
 use crate::prefix::Grid;
 use crate::state::{Loaded, Shared, State};
-use crate::tree::Head;
+use crate::tree::{EMPTY, Head};
 use crate::undo::Undo;
 use crate::words::prefetch;
 
@@ -31,6 +31,18 @@ pub struct View<'a, R> {
     pub overflow: &'a OverflowTrie<R>,
     pub changes: u64,
     pub subtree: Subtree,
+}
+
+/// A bit for each level that is in the gap of one of `undos`.
+fn lacking(undos: &[&Undo]) -> u64 {
+    undos.iter().fold(0, |levels, undo| levels | undo.lacking())
+}
+
+/// Gives each of some `nodes` the hash that it had before all of `undos`, which are oldest first.
+fn put_back(undos: &[&Undo], level: u32, nodes: impl Iterator<Item = u32>, hashes: &mut [Digest]) {
+    for (node, hash) in nodes.zip(hashes) {
+        *hash = *undos.iter().find_map(|undo| undo.find(level, node)?.get()).unwrap_or(hash);
+    }
 }
 
 impl<R: Hashable> View<'_, R> {
@@ -111,12 +123,15 @@ impl<R: Hashable> View<'_, R> {
 
         let (state, place) = self.now()?;
         let (undos, levels) = self.undos(&state, place);
-        siblings.truncate(levels as usize);
         undos.iter().copied().for_each(prefetch);
+        let lacking = lacking(&undos);
+        let levels = (1..=levels).rfind(|level| lacking >> level & 1 == 0).unwrap_or(0);
+        let lacking = lacking & ((1 << levels) - 1);
+        siblings.truncate(levels as usize);
         undos.iter().for_each(|undo| undo.prefetch(above(undo.levels)));
         undos.iter().for_each(|undo| undo.prefetch_more(above(undo.levels)));
         // A bit for each level whose sibling no step so far has replaced.
-        let mut unfound = (2u64 << levels) - 2;
+        let mut unfound = ((2u64 << levels) - 2) & !lacking;
         let mut found = Vec::with_capacity(if undos.is_empty() { 0 } else { siblings.len() });
         let mut head = None;
         for undo in undos {
@@ -139,7 +154,36 @@ impl<R: Hashable> View<'_, R> {
         let found =
             Vec::from_iter(found.into_iter().filter_map(|(level, old)| Some((level, old.get()?))));
         found.into_iter().for_each(|(level, old)| siblings[level as usize - 1] = Hash(*old));
+        if lacking != 0 {
+            self.fill_gap(cell, lacking.trailing_zeros()..lacking.ilog2() + 1, &mut siblings)?;
+        }
         Ok((siblings, head))
+    }
+
+    /// Hashes the siblings at the levels of a `gap` from the level below it, or else cuts them off there.
+    fn fill_gap(&self, cell: u32, gap: Range<u32>, siblings: &mut Vec<Hash>) -> Result<(), Error> {
+        let above = |level: u32| cell >> (self.grid.levels - level);
+        let count = 2 << gap.len();
+        let nodes = (0..count).map(|place| above(gap.start - 1) * count + place);
+        let mut row = Vec::from_iter(nodes.clone().map(|node| self.start.tree.hash(gap.end, node)));
+        let (state, place) = self.now()?;
+        let (undos, levels) = self.undos(&state, place);
+        let is_kept = gap.end <= levels && lacking(&undos) >> gap.end & 1 == 0;
+        if is_kept {
+            put_back(&undos, gap.end, nodes, &mut row);
+        }
+        // Beside an empty node a lone leaf is lifted, and no hash says whether it is one.
+        if !is_kept || row.contains(&EMPTY) {
+            siblings.truncate(gap.start as usize - 1);
+            return Ok(());
+        }
+        for level in gap.rev() {
+            let mut parents = vec![EMPTY; row.len() / 2];
+            self.lanes.inner_nodes(row.as_chunks().0, &mut parents);
+            row = parents;
+            siblings[level as usize - 1] = Hash(row[(above(level) ^ 1) as usize % row.len()]);
+        }
+        Ok(())
     }
 
     /// The hashes of some nodes of each level, from level 1 to the cells. It is refused if a later
@@ -158,10 +202,7 @@ impl<R: Hashable> View<'_, R> {
             return Err(self.gone(&state));
         }
         for ((level, nodes), row) in (1..).zip(nodes).zip(&mut rows) {
-            for (node, hash) in nodes.zip(row) {
-                *hash =
-                    *undos.iter().find_map(|undo| undo.find(level, node)?.get()).unwrap_or(hash);
-            }
+            put_back(&undos, level, nodes, row);
         }
         Ok(rows)
     }

@@ -148,3 +148,32 @@ fn with_no_old_hashes_old_versions_are_slow_and_right() {
         rig.assert_readable(BatchNumber(batch), &keys[895..905]);
     }
 }
+
+/// At this size a proof is quick with five levels of old hashes, of which a gap leaves out three.
+#[test]
+fn large_batches_keep_their_old_hashes_with_a_gap_and_stay_quick_to_prove() {
+    let (rng, mut setup) = (&mut rng(5), pressed(0));
+    setup.settings.memory_mib = 2;
+    let keys = keys(rng, 40_000);
+    let mut rig = Rig::new(&setup, keys.iter().map(|&key| BlindRecord::new(key, 1)));
+    let bare_tree = rig.slices[0].usage().tree;
+    rig.commit(updates(rng, &keys, 600, 0.1));
+    let kept = rig.slices[0].usage().tree - bare_tree;
+    // Four whole levels would take 1,300 bytes, and five 2,500.
+    assert!((1500..1800).contains(&kept), "{kept}");
+
+    for count in [2, 600, 12, 25, 0, 600] {
+        rig.commit(updates(rng, &keys, count, 0.1));
+    }
+    // Two nodes below the gap are left with one leaf between them, and then fill again.
+    let crowd = Vec::from_iter(keys.iter().copied().filter(|key| key[0] < 16));
+    for value in [0, 2] {
+        rig.commit(crowd[1..].iter().map(|&key| BlindRecord::new(key, value)));
+    }
+    rig.stage(updates(rng, &keys, 600, 0.1));
+    let asked = [0, 20, 40, 100, 250].map(|first| *keys.iter().find(|it| it[0] == first).unwrap());
+    for old in BatchNumber::each(rig.readers()[0].retained()) {
+        assert!(!rig.readers()[0].pin(old).unwrap().is_slow(), "batch {old}");
+        rig.assert_readable(old, &asked);
+    }
+}
