@@ -16,7 +16,9 @@ from pathlib import Path
 
 Sample = dict[str, float]
 
-GAUGES = ("batch", "leader", "stored_batch", "keeper_behind_seconds")
+GAUGES = ("batch", "leader", "stored_batch", "tree_cycle_changes", "tree_waiting_bytes")
+# Each has a figure for each chore, as in `keeper_behind_seconds.small_blocks`.
+BY_CHORE = ("keeper_behind_seconds", "keeper_read_window", "keeper_parts_total")
 # Each is shown as its growth in a second.
 RATES = ("cores", "stolen", "major_faults", "read_mb", "written_mb", "in_mb", "out_mb")
 LEVELS = ("heap_mib", "mapped_mib", "available_mib", "free_disk_mb", *GAUGES)
@@ -56,8 +58,12 @@ def of_program(pid: int) -> Sample:
 
 def of_node(monitor: str) -> Sample:
     with urllib.request.urlopen(f"http://{monitor}/metrics", timeout=0.5) as answer:
-        lines = re.findall(r"^rootbook_(\w+)(?:\{.*\})? (\S+)", answer.read().decode(), re.MULTILINE)
-    return {name: float(value) for name, value in lines if name in GAUGES}
+        lines = re.findall(r"^rootbook_(\w+)(?:\{(.*)\})? (\S+)", answer.read().decode(), re.MULTILINE)
+    sample = {name: float(value) for name, _, value in lines if name in GAUGES}
+    for name, labels, value in lines:
+        if name in BY_CHORE:
+            sample[name + "." + labels.split('"')[1]] = float(value)
+    return sample
 
 
 def record(home: Path, monitor: str) -> None:
@@ -79,7 +85,8 @@ def show(path: Path, seconds: int, ago: int) -> None:
     span = [sample for sample in samples[-1 - ago - seconds : len(samples) - ago] if sample.get("pid") == last.get("pid")]
     growth: Sample = defaultdict(float, {name: last[name] - span[0][name] for name in last if name in span[0]})
     rates = [f"{name}={growth[name] / max(growth['time'], 1):.3g}" for name in RATES]
-    levels = [f"{name}={last[name]:.0f}" for name in LEVELS if last.get(name)]
+    chores = sorted(name for name in last if name.startswith(BY_CHORE))
+    levels = [f"{name}={last[name]:.0f}" for name in (*LEVELS, *chores) if last.get(name)]
     print(*rates, *levels)
 
 
