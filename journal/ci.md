@@ -38,6 +38,25 @@ That is about three minutes of 32 cores for compiling, and three for testing. On
 
 **The disk may be the next limit.** Each ledger node fills its log files of 32 MiB with zeros, and four small tests wrote 483 MB. With `TMPDIR=/dev/shm` they wrote nothing, and took 6.4 s for 9.7. That is not the default, since the tests would then never meet a real file system.
 
+## The simulator's last jobs
+
+By 0.4.0 a run took 18.4 minutes on a quiet machine: about 8.5 to compile and 10 to test, with the simulator ending last. It has half the cores, to spare the tests that have time limits, and it kept to that after they had ended.
+It now takes every core from the first job that starts after them, and the jobs with few seeds go first. No seed is dropped. The switch was tried with a stand-in for the simulator, and **its gain has not been measured.**
+
+## After a one-line edit
+
+Each row is one run of `cargo build --workspace --locked --bin rootbook` at `f61e0ef7`, after one string was changed, on 24 cores of a machine at load averages of 170 to 210.
+The build was incremental and of the `dev` profile, but with less optimisation than that has: no LTO within a crate, and level 0 for `rootbook` and the crates for administration, Kafka and the exchange. So a plain `cargo build` may take longer. No test binary was built.
+
+| The edit is in | Crates compiled | Seconds | CPU seconds |
+|---|--:|--:|--:|
+| Nothing | 0 | Under 1 | Under 1 |
+| `rootbook` | 1 | 9 | 8 |
+| `ledger` | 9 | 25 | 30 |
+| `protocol` | 28 | 42 | 63 |
+
+The first build of that folder, with its dependencies compiled but 25 of the workspace's crates to do, took 304 s and 998 CPU seconds at a load of over 300.
+
 ## Not done
 
 - **Merging `bench`.** It turns on `serde_json`'s `preserve_order`, which would reach the command under test.
