@@ -27,6 +27,25 @@ disk and clock.
 A wrong guess: that moving the crates was enough. `nm` still showed 61 symbols of the tests' failing in-memory disk, which
 two commands used as a stand-in for no disk at all. They now use `NoDisk`, and the test looks for that type too.
 
+### What remains in 0.4.0
+
+In a release build of `ebda8326`, `nm` finds no symbol of a crate under `testing/`, or of the failing disk, in `rootbook`. They are out of the program, but not out of its build.
+`cargo build` and `cargo install` still compile six of those crates (`load`, `torture`, `conformance`, `checker`, `model` and `workload`), and `conformance` turns on `rootbook-io`'s feature `in-memory` for both programs.
+Only a package of its own would end that, at the price in the table: the README's one command would install no `demo`. Two switches for tests stay in the program too, `ROOTBOOK_SHORT_WINDOWS` and `ROOTBOOK_SPANS`.
+
+## One library for the open bugs
+
+Six folders of `testing/known/` each had a library, with three kinds of cluster between them, in 1,756 lines. One of 360 lines is left, and five scripts were rewritten for it. Running all 32 with their controls found four that had rotted, since CI runs none:
+
+| Script | Fault | Change |
+|---|---|---|
+| `full-bucket-with-versions` | `init` now tries an object of 64 MiB, which its disk of 12 MiB refused. | The disk shrinks after `init`. |
+| `emptied-store-and-disks-at-genesis` | The start now waits for the relay that went back. | It dismisses that relay. |
+| `damaged-packed-batch` | One run in three was right. Batch 10 lay at about the refill's first snapshot, and must lie before it. | Batch 2, with which four runs of four failed |
+| `slow-anchor` | It wanted 11 batches in 50 s and got 8. Its control's 0.3 s is inside the fault's stated range, and failed. | 5 batches, and 0.1 s |
+
+`outside-auditor-cannot-restart` was right on the new library at first. It needs the default 64 slices, and the library gave 4.
+
 ## One workload
 
 The five generators differed for reasons. The benchmark's needs no table, at 300M entries. Those of `torture` must be valid
