@@ -208,7 +208,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One table of routes, and one retry schedule](routes-and-retries.md)
 - [The shape of the code](layout.md)
 - [Splitting `admin`](splitting-admin.md)
-- [A manual of nine pages](manual.md)
+- [The manual](manual.md)
+- [What differs between the releases](differences-between-releases.md)
 
 ## Old names
 

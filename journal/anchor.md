@@ -143,3 +143,27 @@ Writing behind saves the whole wait, at any distance. It stays out because it fo
 - With a bucket, `restore` first asked for nobody's word. Silent ledger nodes can sign nothing, but a majority of them would keep a proof server fresh for ever.
 - Each marker adds 2^20 terms, so terms outran the milliseconds that a restored log's term was taken from. That term is now 2,048 times as high.
 - `restore` read every slot since the backup, twice. The newest header's hash fixes all before it, so the last few hundred are enough.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### The anchor
+
+A ledger cannot tell from its own disks that they were put back. So something outside holds every result first: a chain of numbered slots in a bucket, a folder or etcd, each of which can be taken only once. Only [etcd](anchor-in-etcd.md) drops old ones, which then read as unknown and never as free.
+
+1. **Nothing is released before it is anchored.** No node signs, feeds or answers on a result until it has seen a slot whose hash chain ends in that very result. A peer's word about a slot is enough.
+   A ledger that was put back finds its next slot taken, and halts. At most two sealed results wait, so a proof server that counts seals stays fresh.
+2. **A slot names a committed entry.** Any log that reaches that entry has the rows of everything anchored. An *early* slot also stands for the next entry, which is its last batch's seal.
+   A node that goes on from a marker appends that seal if it lacks it. A seal that a later leader logs anew, or is the first to commit, takes effect only once a later slot covers it. So no marker loses the seal of anything released.
+3. **A start's marker ends every earlier term.** A node that cannot hear all of its peers copies the newest log of a majority, and waits unless that reaches the last slot's entry. Its marker then takes the next slot, which stops any late write, and gives out a far higher term.
+   An entry that was committed and not anchored may be lost that way. So checkpoints and changes of voters wait for the anchor too, and a node that holds such an entry restarts and rejoins.
+4. **A restore's marker ends the old log.** The new one has exactly the batches before it.
+5. **A succession's marker gives up a lost majority.** It names the new members and an *heir*, whose log must have all that is anchored. A node that it removes halts there. [The journal](lost-majority.md) has the argument.
+6. **An anchor has an identity.** `node.toml` has its nonce, checkpoints have their slot, and each slot names the bucket and the time of its founding. One that is empty, shortened, damaged or copied is unknown, and roots wait.
+7. **A new anchor takes over what is unfinished.** Its first results are the log's last two seals, which may have waited for the lost one. Its first slot carries the ids and times of a moved anchor's unstored batches, for `restore`.
+8. **Freshness needs a lease.** A node vouches for the newest batch only within 10 s of its own read of the anchor's end, or of a peer's that it then asks. `restore` outwaits that, since the old nodes and the new share no majority.
+   A resumed machine resumes its lease, so with a bucket or etcd, one of the nodes that are counted also looks at that end after each question, and only that one needs a lease.
+   It is the leader, unless that is silent. It keeps off the slot that it is writing, and [five nodes together](one-look-for-a-round.md) make under 200 such reads a second.
+
+A folder falls short of the sixth rule, which is [a known issue](../docs/known-issues.md#forks): its files' birth times show a copy, but not a snapshot of the disk. So it stands in for no silent node, and writes no marker at a start. Witnesses are the second defence for every anchor.

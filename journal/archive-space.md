@@ -47,3 +47,20 @@ first, and prunes below them. It also looks at the disk every 5 s, since a node 
 On a tmpfs with 1,500 inodes, after 1,600 batches, 0.3.0 had left none free and the new code 738. Both rejoined there after a
 restart with none free, so that run did not show the wait. `cargo test -p rootbook-ledger inodes` does, on a disk in memory. With 400
 inodes neither could write its archive, since a ledger node needs up to about 700 deltas, and only the new code named the cause.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Retention
+
+This is a month's bill for 300 million entries and 100,000 changes a second, scaled from [one slice's measured day](../docs/performance.md#on-one-machine). The prices are S3 Standard's list prices, from memory and with no discount: $0.023 for a GB, $5 for a million writes and $0.40 for a million reads.
+Backups and traffic are extra. The nodes read up to 130 TB a month, so keep them in the bucket's region, and not behind a metered gateway.
+
+| At the end of | Stored | Storage | Requests | Reads for proofs | A month |
+|---|--:|--:|--:|--:|--:|
+| The first month | 8 TB | $190 | $140 to $230 | $150 to $210 | $480 to $630 |
+| The seventh year | 335 TB | $7,700 | $140 to $230 | $150 to $210 | about $8,100 |
+
+The reads for proofs are priced at their caps: however many users ask, the ledger nodes read the anchor for them at most 143 times a second as a rule, and about 200 at worst. In [two short counts](runs/first-fixes-tested.md#the-scripts-of-earlier-finds) they added about $120.
+Even empty batches, twice a second, add 2 GB a day, and $145 a month in requests. Each ledger node and relay also keeps every header on its own disk, at 23 GB a year, and a cache of 4 GiB.

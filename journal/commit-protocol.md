@@ -110,3 +110,37 @@ A test with every archive stuck now catches it.
 - **One I/O error cost a voter until somebody came.** A failed sync was treated as a halt, and such a node
   answers no roll call, so the others could not restart either. Halting is now for contradictions alone, and a
   failed disk ends the process.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### The commit
+
+Work is [kept away from the close](close-to-root.md). An open batch's rows share a sync for up to 20 ms, and each slice keeps its deltas encoded as they come. The cache, the store and compaction wait a moment after a root before they write.
+The lead [moves](../docs/operator.md#several-sites) to the node from which these trips are shortest.
+
+The argument rests on Raft, which never loses or changes a committed entry while most disks are sound. It covers faulty nodes. Every ledger node has the signing key, so catching a dishonest one falls to the auditors.
+
+**A batch number has one header.** A node signs only a header whose hash is in a committed seal. Only a command's first seal counts, seals go in the order of their commands, and every node reads the same committed log.
+
+**A wrong root takes a wrong majority.** A result is a function of the log up to its command, and an entry's term and index fix that log. So results for one position can be compared across terms.
+The leader seals only what most voters report, and a node whose own result differs halts. A split node reports only when all of its workers have answered from the same batch.
+
+**What is saved is durable.** The seal follows the rows and the close in the log, so its commit means that a majority has synced all three.
+
+**A batch is the whole of one submit.** Every entry of rows names its submit, and the close has their count and digest. If those do not match, nothing applies and the client retries.
+
+**"Rejected" is final.** A submit takes one ticket when it begins, and every attempt's close quotes it. A rejection is answered only once its fence is sealed, and the fence stops every close with an older ticket.
+A close that is earlier in the log is decided first. A submit whose ticket comes after the fence compares its own age with the fence's, in `client/src/submit/ticket.rs`, and is unknown if they cannot tell.
+
+**A new leader changes no result.** It has every committed entry, and seals the commands that it inherits, with the one exception below. A close that it lacks can never be committed.
+
+**Majorities always meet.** The log says who votes, and the roster only who may connect. The leader changes one voter at a time, and only once the last change and an entry of its own term are committed.
+
+**An old disk has no say.** At each start, a node learns from its peers how far the log reaches and copies that much before it votes. It reports no result until it passes [the rollback check](../docs/guarantees.md#when-the-anchor-goes-back-too).
+An old disk may also hold a close whose batch number later went to other rows, so a leader cancels any unsealed command that was in its log when its process started.
+If most nodes restart while another stays up, every command of the term that it had reached is cancelled too, and that term ends.
+
+**An anchored batch is never cancelled.** Its slot may have been [written beside its seal](anchor-beside-the-seal.md), by a leader that then died with the only log that had the seal.
+So a leader cancels an earlier term's commands only once a slot names its own term, after which the old leader writes nothing early. If it finds the batch in the anchor instead, it seals that on the slot's word.

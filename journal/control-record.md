@@ -73,3 +73,43 @@ Each ledger node reads the anchor twice in five seconds, for a record whose auth
 7. **Most refusals are still prose.** No decision in the product reads one, but the simulated operator matches five.
 8. **A server that refuses records raises no alert.** Only `status` and the commands say so.
 9. **Two records can still have one number if the anchor is lost or put back,** and an old copy of the cluster folder reaches it before any ledger node has refilled it. The nodes then keep their own, and the next command says which file to remove.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Control
+
+One numbered, signed *control record* has the roster, the trust file, the authorities, the limits on batches, and who may sign the next. The code is in `rpc/src/control_record.rs` and `control/src/records.rs`, and [the journal]() has the alternatives.
+
+1. **The anchor orders the records.** Each takes a write-once name beside it, through any ledger node or directly. So an old copy of the cluster folder loses the race and catches up, and a change needs no majority.
+2. **Every member checks each record against the one before,** with one pure function. It fetches those that it lacks from any server, and writes `roster.toml`, `trust.json` and `ca.pem` from the newest.
+3. **A new ledger key needs the word of the signing key in force,** and no retirement or revocation is undone. So the administrator's key alone has no header believed.
+4. **The log gets only the limits,** by a command, so every result still follows from the log alone. Auditors get records without them.
+5. **Only the anchor adds to the chain, but shutting a key out does not wait for it.** Such a change, made while the anchor is away, is a [*shut-out*](shut-outs.md). Members go by the newest record less all their shut-outs, until a record has taken those in.
+
+### Change the members
+
+A token works once, for a day, and a ledger node's needs `offline/`. Keep it private for that day, since a ledger node's fetches the secret and the signing key. The node's first key follows from the token and the ledger's secret, and `renew` has it make one that never leaves it.
+Without `--invite`, the command writes a folder for you to copy. Start the node soon, since it counts as down until then.
+
+Batches go on throughout, and an interrupted command is safe to repeat. If a repeat of `add --invite` is refused, remove that node, and add it again. Keep the number of ledger nodes odd, and wipe a removed one's disk.
+
+Each change makes a signed *control record*, which every node fetches, and from which it writes its own `roster.toml`, `trust.json` and `ca.pem`. An old copy of `c` catches up in the same way, unless its authority or signing key is out of date.
+Copy files by hand only for auditors that [follow no record](../docs/auditor.md#joining), and for clients that do not use the Rust code. A member or a copy of `c` that was not connected while every server it knew was replaced needs the newest `roster.toml` too. If a running server refuses a record, the command and `status` name it.
+
+| While | You can |
+|---|---|
+| Any one ledger node runs | Make any change, but `certificates use` and `retire` need most ledger nodes, and a ledger node's `move` half |
+| None runs, and the anchor is in a bucket or etcd | Do the same, with the store's keys on your machine. Give `auditor revoke` its `--last-batch`. |
+| The anchor is away | Only shut keys out, with `auditor revoke`, or `remove` of a proof server, relay or desk. That takes one running ledger node. |
+
+Servers go by such a *shut-out* at once, and the ledger nodes record it when the anchor is back. If another change reached the anchor first, the keys stay shut out, but a demand that fell beside the revocation must be set again.
+
+To change a demand or a group by hand, edit a copy of `trust.json`, and run `rootbook control apply -c c FILE`.
+
+### Require two people
+
+With `--need 2`, two of them must sign a lower demand, a new cosigner, a looser limit, a new key for the approver once there are limits, an `unpin`, a shorter retention, longer-lasting links or a change of signers. The first person's command exits 1, and leaves a proposal for the second:
+
+Revoking takes one person, unless it needs a lower `--require`. Every change, and `restore`, then needs a personal key. This does not bind whoever has the store's writing keys. Servers of earlier releases, and auditors that follow no record, admit a member on the authority's signature alone.

@@ -105,3 +105,24 @@ A cut between rows stays unseen. Zeros from a power cut were refused in an amoun
 | A `stale` answer is still given. | It says so, and is right for its root. |
 | `--absent`, `--accept-damaged-log`, `--reveal-balances`, `--behind-proxy`, `--replace`, `--delete`, `unpin` | Each is off until it is typed. |
 | The witness rule, fences and the time in headers | Not part of this pass. See [the guarantees](../docs/guarantees.md#what-they-assume). |
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Settings
+
+- `store.url`, `store.anchor`: The [store](../docs/reference.md#the-store), and where the anchor is if not there. A relative folder starts at the folder that holds the node's own.
+- `store.base`: Where it starts if nothing of that name is there, as for a node's folder that was copied out alone.
+- `store.generation`, `store.nonce`: Which anchor is this ledger's. Commands write `[store]`, and no ledger node, relay or proof server starts without it.
+- `store.upgraded`: The ledger began under an earlier release. A server then refuses data that `upgrade` has not marked, in `data/retention.toml`.
+
+### Limits
+
+- Approvals that wait for their batches: 256, past which the oldest is forgotten
+- Connections to a port: 32,768, or fewer to fit `ulimit -Hn`, and 256 for each member. On a full public port, the longest idle makes way.
+- A request's body: 10 s, and 1 s more for each MB
+- Headers in a request; cosignatures in a post: 4,096; 1,024
+- Cosignatures that wait for the store on a feed server: `board.max_unstored`, shared equally by the auditors: nearly five hours of 30 at two batches a second
+- The line to a bucket: At least 16 KiB a second for each transfer, or it times out
+- Evidence kept for each member: 4 files, of 256 MiB together

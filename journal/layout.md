@@ -109,3 +109,64 @@ for module headers, and the imports of the files that were split to break circle
 | Thousands of proofs a second, flat out | 168, 152, 137 | 146, 152, 130 |
 
 The last row drifts by a fifth with the host: `7193b1c` gave 120 to 134 on another machine of the same kind.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Glossary
+
+| Word | Meaning |
+|---|---|
+| Anchor | The chain of *slots* outside the ledger that holds every result. A *marker* is the slot of a start, a restore or a succession, and its term is an *epoch*. |
+| Approval | A command that lets the batch with one id and just some rows pass the limits. |
+| Batch id, number | The exchange chooses the id. The ledger numbers the batches that it saves. |
+| Blinder | Secret bytes that hide a slice's totals from blind auditors. |
+| Block | The changes of a fixed span of batches, sorted by path. |
+| Cache | A feed server's recent deltas, beside which it has all headers. It is `DeltaCache` in the crate `feed`, and `archive` in settings and in `data/`. A *restart cache* is another thing: a slice's saved hashes and changes. |
+| Cell | A subtree whose hash is stored for each batch: a 4,096th of the tree at 300 million entries. |
+| Close | The end of a batch's rows, which asks for it to be saved. |
+| Command | A log entry that needs a result: a close, a fence, or a change of key or of limits. |
+| Control record | The signed list of members, keys and limits. Its *signers* may make the next, and a *weakening* can be set to need two of them. |
+| Delegate | A proof server or the support desk, which signs statements under a *mandate* from a ledger node. |
+| Delta | The new value of each entry that a batch changed. Its *open* form has amounts, and its *blind* form only hashes. |
+| Draft | A result that awaits its seal. |
+| Entry | In the tree, one account's balance in one asset. In the log, one item. |
+| Feed server | A ledger node or relay, which serves deltas to followers. |
+| Fence | The mark left on an id by a rejection, or by `outcome`, which asks whether it was saved. |
+| Floor | The oldest batch that is kept without a hold. |
+| Flow | A batch's stated deposits less withdrawals, in one asset. |
+| Follower | A relay, proof server (`prover` in the code) or auditor. |
+| Handover | A header that changes the signing key. |
+| Head, worker | The parts of a split ledger node (`ledger/src/split/`). The head has the log and keys, and each worker a key range of the tree. A *feed's* head is its newest batch. |
+| Hold, pin | An entry in the policy that keeps one batch past the floor. `pin` makes it. A reader's `Pinned` is only a handle on a recent root. |
+| Keeper | The task that tends a store. A *keeper node* does shares of its work, and has no data. The anchor has a keeper of its own. |
+| Key range | A run of slices. |
+| Note | A writer's own bytes, saved with a batch in the log, the anchor and the store. No header binds it. |
+| Leaves | An auditor's form of a slice, with only hashes in memory. To *refit* a slice is to change its form or depth. |
+| Piece | The entries of one slice at one batch, as a joining node fetches them. |
+| Pipelined | Submitted before the previous batch is decided (`client/src/submit/pipeline.rs`). |
+| Policy | What the store keeps. Each change is a new *edition*. |
+| Proof key | An account's secret, from which its tags derive. |
+| Published | Sealed, anchored and signed. A tree or follower *publishes* a batch by making it readable. |
+| Receipt | A proof with its signed header and cosignatures. |
+| Result | What a node makes of a command, such as a header's hash or a rejection. |
+| Roster | The members' names, roles, keys and addresses. |
+| Row | A change to an entry, or its new balance. Rows travel in *chunks*. |
+| Run | A snapshot and the unbroken batches after it. A *gap* between runs is history that was lost. |
+| Seal | The log entry with the result that a majority reported. |
+| Served pin | A hold of which every proof server keeps a copy on its own disk, for a crowd. |
+| Short slice | A slice's delta with abbreviated paths, for followers that hold the tree (`feed/src/short.rs`). |
+| Slice | The entries whose paths share their first bits, by default six. |
+| Snapshot | Every entry at one batch, in the store. Snapshots and blocks are both *layers*. |
+| Statement | An account's changes over a period, signed and between two receipts. A *statement of totals* says what is owed in each asset. |
+| Store, stored | The bucket or folder with the history and, by default, the anchor. `stored` is the batch up to which it has every delta. |
+| Submit, attempt | One call to save a batch, and each request that it makes. |
+| Tag, path | An entry's secret name, and its hash, which places it in the tree. |
+| Ticket | The log index of the newest decided command when a submit began. |
+| Term | Raft's number for a period with one leader. |
+| Top tree | The nodes between the slices and the root. |
+| Trust file | The keys that a verifier believes, and how many cosigners it demands. |
+| Undo record | The hashes that a batch replaced in a slice's tree. |
+| Window | The latest 100 roots. |
+| Witness | A follower or the exchange, whose newest header *vouches* for a ledger node in the rollback check. The store can only object. In evidence, a *slice witness* is part of a tree. |

@@ -121,3 +121,18 @@ A disk with room for 1.4 times the segments, which is 27 GB blind, took between 
 3. Look a twin up by searching the segment and runs. It now reads the slice up to that cell, for up to a second.
 4. A start hashes every record. Cells' hashes that were saved with each merge would spare three fifths of that, but only while the log is short.
 5. Short slices for leaves in the slices that keep records, if mixed auditors prove common.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Memory and disk
+
+In a ledger of about a million entries or more, an auditor holds each entry's leaf hash in memory, and reads no disk for a batch. That takes about 46 bytes an entry, and 2 to 24 more for the tree, so 300 million entries fit 16 GiB. Slices that do not fit run from the disk, more slowly.
+An entry on disk, or a change on the network, takes 64 bytes blind and 50 open. Logs of changes add up to half as much disk, and use less where there is less room, by merging sooner. A slow disk makes an auditor late, and never has it run out of memory. Set `replica.store.largest_batch` to the ledger's limit of rows. [Performance](../docs/performance.md#sizing) suggests machines.
+An open auditor also keeps recent batches in `data/last-batches/`: about 320 MiB, or up to a quarter of the disk's room while the store is behind. If the ledger is lost, the exchange may [ask for that folder](../docs/runbook.md#a-batch-that-was-not-stored).
+
+### Invariants
+
+An auditor proves nothing, so it holds a large slice as [*leaves*]() wherever they fit: each entry's hash and 32 bits of its path, in memory and changed in place. Its records are only on disk, in the segment and a log that is merged into it.
+No batch reads those. Leaves can only agree with the ledger, and evidence is made from the records. The blind form tells two paths with the same 32 bits apart by a secret fingerprint of 80 bits. A ledger gets one guess at it, which no computing improves, and a wrong one is evidence. The open form is exact.

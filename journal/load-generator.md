@@ -87,3 +87,55 @@ that it has seen. Generators need no channel between them.
 
 Opening 256 TLS connections put 100 ms in the p99 of short runs, and a pool that let idle ones lapse would do so again after
 each stall. Kept-alive connections are now opened first and used in turn, and `--new-connections` measures handshakes.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Method
+
+| Form | Flag | What is timed |
+|---|---|---|
+| Whole | | Nothing of a batch is touched until its close. |
+| Streamed | `--streamed` | Each row is added to an open batch at its own time, and the last at the close. Busy and quiet spells differ in pace by up to 16 times. |
+| CSV | `--csv` | The file is written beforehand, and `rootbook submit` is started at the close, or once the batch before is saved. |
+
+**Nothing is left out.** A request that no server answers is given up after 5 s, and a batch 30 s after the
+load ends. Both enter the percentiles at the time they were given up on.
+
+**The load.** Of the rows, 90% update an entry, 5% insert one and 5% delete one. One batch in ten gives new
+balances, and the rest give credits and debits. Half of the proofs name a root from anywhere in the window, and
+about one in nine is of an absent entry.
+
+**Users.** `--whole-checks` makes a user's own calls on a new connection, and `--page` those of the page. `--linger` keeps them connected afterwards.
+With `--distance-ms` and `--slow-users`, the generator plays their round trips and TCP's slow start, and each tries only once. One who is turned away enters the percentiles at 5 s, and `served_p50_ms` leaves them out.
+
+**The checks.** Each of these counts in `wrong`:
+
+- a proof that does not verify under a signed header, or whose balance is not the model's at that batch;
+- an answer called fresh that is more than 2 batches behind, or a root in the window refused as too old;
+- two roots or headers for one batch, from any nodes, or a break in the chain of headers;
+- a valid batch rejected for good, a bad cosignature, or a node that halts;
+- a final root that differs from the model's, which is hashed from the definition without the store.
+
+Each run ends by proving every root in the window on every live proof server. The exit code is 1 if anything is
+wrong, a batch was never published or cosigned, a root of the window was not proved, or no proof was answered.
+
+### On other machines
+
+```sh
+rootbook bench init c --entries 300000000 --hosts ledger=a,ledger=b,ledger=c,d,e,f --no-data --store s3://BUCKET/PREFIX
+# Copy each c/NAME to its machine. On each ledger machine, with the same --entries and --seed
+# (and on any follower, to spare it the download):
+rootbook bench genesis c/ledger-1 --entries 300000000
+# On every machine, for each of its nodes:
+rootbook node c/ledger-1
+# Anywhere, with c/exchange, c/trust.json and c/load.json:
+rootbook bench cluster -c c --seconds 3600 --timeline seconds.jsonl --table table.md
+```
+
+`--table` writes when batches reached each stage on each machine. It must reach the servers' member ports.
+A later run carries on from the last, by making its batches again from `load.json`. Only one generator may submit,
+and nothing else may. Any number may run beside it with `--proofs-only`, starting after it and ending before it. Give them
+its `load.json`, or on a new cluster its traffic flags. They report `entries` and `provable_roots` as null. The secret follows from the seed, so such a cluster
+is for made-up books alone.

@@ -67,3 +67,49 @@ A connector must know, after any takeover or restore, how far into its topic the
 - Blocks have no notes. A restore without the anchor finds one only while the last batch's own object is there.
 - `restore` does not take a note from an old disk's log, or from a backup's object that the store has without one.
 - Only open batches can carry a note. `POST /v1/submit` and `PUT` have no header for it.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Formats
+
+| Format | Version | Layout |
+|---|---|---|
+| Everything between parties | 1 | [The spec](../docs/spec.md) |
+| Submitted batches | 1 | [Writing a client](../clients/README.md#the-request) |
+| `data/segments/` | 1 | `crates/engine/src/segment/format.rs` |
+| `data/segments/*.cache`, which may be deleted, and which `check` and backups pass over | 1 | `crates/engine/src/cache/format.rs` |
+| An auditor's `data/segments/*.log`, which `check` passes over. What is lost of one is fetched again | 1 | `crates/engine/src/log/format.rs` |
+| `data/raft/` | 1, and 2 for `ends`, whose 1 is still read | `crates/raft/src/log/` |
+| The ledger's entries in that log | 4, and 1 to 3 are still read | `crates/ledger/src/rules/record.rs` |
+| The ledger's checkpoint | 3, and 1 and 2 are still read | `crates/ledger/src/rules/state.rs` |
+| The anchor's slots | 2, and 1 is still read | `crates/ledger/src/rules/slot.rs`, kept as `crates/objects` has them |
+| The store's history and policy | 1. A batch's object may end in its note | `crates/store/src/`, from `names.rs` on |
+| `data/archive/` | 1, or 2 with over 256 assets | `crates/feed/src/delta_cache/` |
+| `data/archive/N.batches`, 64 waiting deltas in one file, once under 1,024 inodes are free | 1 | `crates/feed/src/delta_cache/bundle.rs` |
+| `data/stored-earlier`, how far a ledger node knew the store to reach | none | `crates/ledger/src/storing/queue_note.rs` |
+| `data/scrub-place`, where the store's scrub goes on | none | `crates/store/src/keeper/bookmark.rs` |
+| `data/unconfirmed`, the mark of a proof server or auditor that began empty and has not been level with the ledger since | none | `crates/follower/src/unconfirmed.rs` |
+| `data/witness-NAME-KEY`, a ledger node's empty mark for each relay or proof server that has been level | none | `crates/ledger/src/rollback/marks.rs` |
+| `data/earlier/`, an auditor's second tree while it [goes back](../docs/auditor.md#going-back) | none | `crates/follower/src/auditor/going_back.rs` |
+| `data/last-batches/`, the batches that a proof server or open auditor keeps for a restore: the latest 100, within 320 MiB, and all that the store has not packed. They take at most a quarter of the disk's room beyond 1 GiB. In a flood a proof server keeps all since its oldest segment, within seven eighths | none | `crates/follower/src/last_batches.rs` |
+| `data/oldest-table`, the table of the pieces that a follower joined with | none | `crates/replica/src/restore/kept_table.rs` |
+| `data/board/`, the newest cosignatures and those that await the store | 1 | `crates/feed/src/cosignature_store/` |
+| The store's cosignatures, their coverage, and evidence | 1 | `cosignatures.rs`, `coverage.rs` and `evidence.rs` in `crates/store/src/` |
+| `data/promised`, its `.spare` and `data/papers/`, a ledger node's copies of the policy, rosters and trust files | 1 | `crates/store/src/history/promises.rs` and `crates/admin/src/papers.rs` |
+| `data/newest-fence`, the last rejection that a relay was told of | none | `crates/feed/src/seen.rs` |
+| `data/accepted` and `data/accepted.spare`, a follower's headers | 1 | `crates/replica/src/follower/` |
+| `data/sums.0` and `data/sums.1`, an open auditor's newest totals | 2, and 1 is still read | `crates/replica/src/follower/sums.rs` |
+| `data/totals.log`, its latest totals for `totals --follow`, which each start begins again | none | `crates/follower/src/auditor/totals_log.rs` |
+| `data/history/`, its own history, in which an empty `BEGINS-AT-N` names the first batch that it owes | 1 | As the store's |
+| `data/headers/`, an auditor's older ones | 1 | `crates/follower/src/auditor/header_ring.rs` |
+
+### Files
+
+- `earlier-trust/up-to-batch-N.json`: To publish too: for receipts up to batch N, from before a change of signing key, a stricter demand or the end of an open auditor's key. Further ones at the same batch are `up-to-batch-N.2.json` and so on. A revocation while the ledger is down also leaves `up-to-edition-N.json`, which has no last batch.
+- `exchange/`: The key that submits and asks, the `secret`, `exchange.toml`, `sites.toml` if machines have sites, and `store.toml` with the ledger nodes' `[store]`. `seen` holds the newest header that it was answered with. While a writer is paused, so may a `seen.BATCH`. `.seen.last` mends a `seen` that a power cut has torn. `.fences` dates the last calls of `outcome`, and may be deleted.
+
+Each control record is a file `control-N.json` in a member's folder, and the newest gives its `roster.toml`, `trust.json` and `ca.pem`. An auditor with no such file follows none.
+Every member has `key.pem`, `cert.pem` and `ca.pem`, and all but `admin` a `roster.toml`. Each takes up changes to them while it runs, but an auditor needs a restart for a new key. One that reaches others through a proxy can add
+`addresses.toml`, with lines such as `relay-1 = "gateway.example:7005"`. Beside each `secret`, `secret-check` holds its SHA-256, and `secret-ledger` that of the ledger's id and the secret.

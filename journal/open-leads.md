@@ -147,3 +147,26 @@ These come from [three](readings/changed-checks.md) [separate](readings/changed-
 - `storms/faults.py` does not follow `restore`'s advice on `--absent`. Only read.
 - The simulator missed the planted bug `2-discard-keeps-hashes` in 100 seeds.
 - `plant-bugs --check` does not compile the patches.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Missing features
+
+- The simulated spool replaces any batch that stops on `limit:`, even in a run with no limits, so a false rejection of that kind would pass there. `testing/simulation/src/spool.rs` should ask `shape.has_limits`.
+- A node does not start with a setting that `19374bec` removed, such as `archive.keep_ms`, and names it. `upgrade` takes those out, but not from your own templates.
+
+### Slowness
+
+- A statement of every asset makes thousands of small reads. On a store that answers only 100 a second it takes about a minute.
+- A slot in MinIO takes three requests in turn, so with 1 s for each, a root takes over 3 s. Before slots were tagged it took 1.1.
+- Batches from an outage of the store of over three minutes get no cell hashes. A proof of one rebuilds a whole slice, for good.
+- `pin` and `retention --keep` give each ledger node up to 30 s, so they may time out on a very slow store. One that takes 0.4 s for a request will do.
+- After a restore of ten million batches, a shorter retention had not taken effect in three minutes.
+- A member that reads 100 kB a second through a receive buffer of 20 MB can be cut off as stalled.
+- `restore` reads unpacked batches one after another. In the simulator, 8 to 19 of them took about 30 s with requests of up to 100 ms.
+
+### Waste
+
+- With 64 slices, even an empty batch keeps 12 KB for the whole retention.

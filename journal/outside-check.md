@@ -376,7 +376,7 @@ Users offered 7.2 or 8.4 million requests, and the recorder sends none while no 
 
 **The second run's violations were the fault of its set-up.** All were on `relay-5`, for batches 1 to 63, and seven minutes later it still lacked some. The first suspect was its backfill,
 since its disk had been wiped and it was then killed while copying. But it shared 8 GiB with three auditors, and its archive had 2,246 MiB beside 2,245 free. So it had
-pruned batches 1 to 91, [as it should](../docs/store.md#retention), and with them the first file of cosignatures. The check demands room for every batch, and that run did not give it. No rule was changed.
+pruned batches 1 to 91, [as it should](../docs/operator.md#retention), and with them the first file of cosignatures. The check demands room for every batch, and that run did not give it. No rule was changed.
 
 It did show a hole. The relay fetched each pruned delta from a ledger node when asked, so the checker took it for kept, and `HistoryLost` said nothing. That rule cannot tell a relay that
 has copied the history from one that passes it on. Only the missing cosignatures show the difference, in files of 64 batches. What a hub holds is told only to other hubs, so the README lists this as not checked.

@@ -115,3 +115,11 @@ A batch of 25 MB took 0.7 to 2.2 s to upload, and `stored` trailed by up to 10 s
 2. With the anchor in the store's bucket, packing stays gentle, and so may fall behind in a flood. Run `pack_rate` on the slow stores again. The figures above had memory for two parts and no window for large writes, and are under a million a second.
 3. Count a snapshot's reads under way, which can add 256 MiB to a job's memory.
 4. Have the simulator add and remove keeper nodes.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### Keeper nodes
+
+A keeper has no data of its own and no secret, but needs the store's writing keys, so guard its machine as you do the store. Upgrade every server before you add one. While none answers, the ledger nodes do the work again. Unless the anchor is in etcd, a keeper reads gently to spare it, and can fall behind a heavy load. `keeper_behind_seconds` says how long the oldest missing block has been due.

@@ -45,7 +45,7 @@ These are the lists as they were published. [`bugs/`](bugs/) has each bug, and t
 - An auditor's own history began late after a restart, and missed cosignatures or left them damaged.
 - A MinIO with half its servers down passed for an emptied anchor.
 - In MinIO, a batch or pack of cosignatures with a bad bit was never written again, and held up packing, backups, restores and returning auditors.
-- `restore` gave up batches that a running proof server still held. It now takes them, and after a long outage offers [`--accept-gap`](../docs/disasters.md#a-batch-that-was-not-stored).
+- `restore` gave up batches that a running proof server still held. It now takes them, and after a long outage offers [`--accept-gap`](../docs/runbook.md#a-batch-that-was-not-stored).
 - `restore BACKUP` kept the store's history or the backup's, and left out the rest. It could also raise the floor, lose editions when killed, and drop pins that the ledger disks knew.
 - `upgrade` could not take a late disk's batches into the gap that its absence had left.
 - Batches never got a receipt if an auditor that they needed started late, was emptied, or was behind when it or its key was replaced.
@@ -138,17 +138,17 @@ These are the lists as they were published. [`bugs/`](bugs/) has each bug, and t
 - [History in the store](../docs/design.md#history), for seven years: `retention`, `stored` in `status`, `check --store`, and the alerts `Store*` and `CosignaturesNotStored`.
 - Any kept batch can be proved, on the public port too, and an auditor that was away skips none. With `--offline`, the exchange's commands read the store with no node running.
 - `restore` needs no backup, and has `--drill` and `--no-data`. `backup` takes a second bucket, `--follow`, `--mend` and `--offline`, and has the alert `BackupOld`.
-- [The anchor](../docs/design.md#the-anchor), in a folder, a bucket or [etcd](../docs/sites.md#the-anchor-in-etcd): `--store`, `--anchor`, `upgrade`, `anchor found` and the alert `AnchorFailing`.
-- [Restarts in seconds](../docs/operator.md#how-a-node-starts), from a cache beside each segment, with `replica.store.cache_from_records` and the log line `the start is over`. A proof server catches up ahead of auditors.
-- [Sites](../docs/sites.md): `HOST@SITE` in `init --hosts`, `sites`, `--site` on `can-stop`, `move` and each `add`, a line for each in `status`, and the header `rootbook-round-trips`.
-- [Disasters](../docs/disasters.md) has the commands for each loss. After a lost majority, `restore` alone puts the survivors back to work.
+- [The anchor](../docs/design.md#the-anchor), in a folder, a bucket or [etcd](../docs/operator.md#the-anchor-in-etcd): `--store`, `--anchor`, `upgrade`, `anchor found` and the alert `AnchorFailing`.
+- [Restarts in seconds](restart-cache.md#rare-cases-and-details), from a cache beside each segment, with `replica.store.cache_from_records` and the log line `the start is over`. A proof server catches up ahead of auditors.
+- [Sites](../docs/operator.md#several-sites): `HOST@SITE` in `init --hosts`, `sites`, `--site` on `can-stop`, `move` and each `add`, a line for each in `status`, and the header `rootbook-round-trips`.
+- [Disasters](../docs/runbook.md#disasters) has the commands for each loss. After a lost majority, `restore` alone puts the survivors back to work.
 - [`max-rows`](../docs/operator.md#raise-the-most-rows-in-a-batch) raises a running ledger's most rows in a batch.
-- [`statement`](../docs/statements.md) lists an account's changes over a period, and all three verifiers check it. `prove --all` proves every asset.
+- [`statement`](../docs/exchange.md#statements) lists an account's changes over a period, and all three verifiers check it. `prove --all` proves every asset.
 - [The page looks back](../docs/user.md#look-back): balances at a time, a chart and a list of the changes since, and statements to save and verify. `prove --url` takes `--at`.
 - A link names up to two more proof servers, or each further `--url`, to which an open or saved page turns. In Rust that is `Issuer::link_among`.
-- [Live totals](../docs/auditor.md#live-totals-and-reserves): `totals --follow`, `--reserves`, and the alerts `TotalOverReserves`, `TotalJumped` and `ReservesUnreadable`.
-- [The support desk](../docs/support-desk.md): `desk/`, `desk add`, `desk remove` and `--desk`.
-- Commands [find the trust file of a batch's time](../docs/old-evidence.md), and `trust` prints it. `verify` takes `-c`, and `--trust` a folder. `prover remove --stolen` voids that server's statements.
+- [Live totals](../docs/auditor.md#totals-and-reserves): `totals --follow`, `--reserves`, and the alerts `TotalOverReserves`, `TotalJumped` and `ReservesUnreadable`.
+- [The support desk](../docs/exchange.md#the-support-desk): `desk/`, `desk add`, `desk remove` and `--desk`.
+- Commands [find the trust file of a batch's time](../docs/user.md#check-an-old-receipt), and `trust` prints it. `verify` takes `-c`, and `--trust` a folder. `prover remove --stolen` voids that server's statements.
 - For [crowds](../clients/README.md#serving-a-crowd), the page comes in gzip and checks on one connection, a CDN may keep it and cosigned roots, and copies of a proof server can run side by side. `bench cluster` has `--page`, `--linger`, `--distance-ms` and `--slow-users`.
 - Compaction has threads of its own, and a streamed batch leaves less work for its close.
 - `POST /v1/checks` gives a proof and its attested header in one call. In Rust it is `ProofServer::fetch_attested`.

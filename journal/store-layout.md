@@ -102,3 +102,53 @@ Nothing is overwritten, and a refused delete is counted and passed over. But a l
 So a bucket's default lock should be about a week, with the long one put on `kept/`, `forever/` and `anchor/`. Nothing here sets an object's lock yet.
 A bucket with versions needs a rule that expires old versions and delete markers, or a sweep frees nothing.
 On MinIO with a compliance lock, a sweep succeeds and the names leave the listing. Refused deletes are tested only on the store in memory.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### History
+
+| Folder | Holds | For |
+|---|---|---|
+| `recent/` | An object for each batch | Eight days |
+| | *Blocks* of 64 and 2,048 batches, and *snapshots* between | Until their large block is made |
+| `kept/` | Large blocks of 131,072 batches, snapshots, each batch's tables and *cell* hashes, and cosignatures | The retention |
+| `forever/` | Headers, asset lists, control records, rosters, trust files, evidence and the *policy* | Ever |
+
+Blocks and snapshots are sorted by path. So the entries of any key range at any batch are a few ranged reads: the snapshot before it, with the blocks since laid over it.
+A proof rebuilds one cell that way, and a restore one key range at a time. A [statement](../docs/exchange.md#statements) reads an account's paths from each block of its period.
+Work that would read the same bytes many times copies them to a local disk first. Each proof server has such a copy of a [served pin](served-pins.md), and [statements for all accounts](statements-for-all.md) are made from one of their period.
+
+1. **Objects are written once.** Any two writers make the same bytes, so they need no lock, and taking turns only saves work. A sound copy of a damaged object goes under a spare name.
+2. **A reader believes only what a signed header binds.** A block counts only once it has been read back and has given every signed delta's digest.
+3. **A cache drops only what is stored.** Each ledger node works out `stored` by reading the store itself, and keeps every later delta. So it notices a store that was put back, and refills it. It also keeps the pins, the retention, the rosters and the trust files, to give those back, and a pin is confirmed only once most ledger nodes have it. A feed server holds each cosignature in the same way.
+4. **One rule deletes.** The policy is a chain of write-once *editions*, each with the retention, the *floor* and the *holds*. What one edition does not keep, no later one keeps, so a process with an old one removes too little and never too much. Only `restore` adds history back, from a backup, while nothing sweeps. If the newest edition is beyond mending, its stand-in keeps all that is left.
+5. **The floor rises only to a snapshot,** and only once each hold that it passes has its own.
+6. **Age is running time.** It is counted on a ledger node's stopwatch, so no clock and no pause expires anything.
+7. **Only the policy says "gone".** That is 410. A missing, damaged or silent object is unknown, which is 503.
+8. **A loss leaves a sign.** An object that only a listing would find has a *trace* in another folder.
+
+Of the nodes, only ledger nodes and keeper nodes write. Each ledger node runs the *keeper*, which packs blocks, counts time, raises the floor, sweeps and scrubs, and has no state of its own but the scrub's place. Its requests, like every reader's, are [paced](pacing.md) by how quickly the store answers.
+It makes a layer's parts [side by side](packing-a-million.md). Where there are keeper nodes, it deals each some paths to make or check, in `store/src/sharing.rs`. It still writes the manifest and the policy, and does whatever they cannot.
+A backup and an open auditor's own history are stores too, with the same code.
+
+### The store
+
+| Name | Holds |
+|---|---|
+| `ledger-id` | Whose store it is. No other ledger is founded there. |
+| `recent/`, `kept/`, `forever/` | [The history](../docs/design.md#history). |
+| `forever/max-rows/N` | A limit that `max-rows` has raised. A restore takes the highest. Backups lack it. |
+| `anchor/` | The slots of the first anchor. In a folder, `births` there tells its files from copies. |
+| `origins/` | Notes of the first slot's version, which tell a bucket with versions from its copy if the slots do not name that. |
+| `control/`, `joined/` | Beside each anchor: the control records, which these names put in order, and a note for each token that was used. |
+| `generation-N/anchor/` | Those of the anchor that `anchor found` made in its place, from N = 2. |
+| `successor` and `successor-N`, beside a closed anchor | Where the next one is. A cluster folder that was put back can found no other. |
+| `check/`, `generation-N/check/` | What is left of a trial of the store or anchor, if it may not delete. |
+| `left/GENERATION` | A sign that the ledger has moved to another store, on which `backup --offline` fails, and relays and proof servers stop reading. |
+| `upgrade/` | What machines hand to each other during `upgrade`. Only `store.toml` and a note of withdrawn pins stay. So do empty objects in `lost-pins/`, for pins whose batches a refill lacked, until `restore` brings those back from a backup. |
+| `ROOTBOOK-RESERVE` | Up to 4 MiB of filler in a folder, given up when the disk is full so that a shorter retention can take effect. |
+| `ROOTBOOK-RESERVE-INODES/` | Likewise, up to 256 empty files, once under 100,000 inodes are free. |
+| `recent/reserve/` | Likewise, 1.5 MiB and 56 bytes an entry, and at least 2.5 MiB. A bucket has it if a variable names its endpoint. A folder with over about 37,000 entries has it once under 4 GiB, or 16 times its size, is free. |
+| `ROOTBOOK-STORE` | Nothing. It tells a folder from a volume that is not mounted. |

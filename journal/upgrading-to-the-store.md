@@ -31,3 +31,27 @@ The mark is `data/retention.toml`, with text that is not TOML. Old programs refu
 We guessed the same of 0.3.0, and a test showed that it passes over it. So until the first new start the mark names the newest delta, and any later one makes the data old again. After that start the ledger's log has entries that 0.3.0 does not know.
 
 A disk that comes back later goes through the same code. It adds cosignatures, evidence and holds, but the runs before the newest are fixed. If it has batches in a gap, or would begin a new run, it is not cleared until the operator accepts that.
+
+## Rare cases and details
+
+These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
+
+### The servers, from `2124f31e` or earlier
+
+| If | Then |
+|---|---|
+| A server's disk is unreadable, or is gone and may have had batches that the others lack | Add `--without NAME`. If it comes back, its node refuses to start until you run `upgrade` for it, which the others need not stop for, unless it has batches in a gap. To take those in, stop the ledger nodes, and give `--node` a ledger node's folder too. Then start a new backup. |
+| A file has no sound copy | Add `--accept-loss`. Batches that no disk leads to are printed: `Gap: batches 21 to 69 cannot be rebuilt.` |
+| Every ledger disk was lost before the upgrade | Run `upgrade -c DIR --without ledger-1 --without ledger-2 --without ledger-3`, and then `restore -c DIR BACKUP`. If `upgrade` found "no pin or segments", run it again afterwards. Old backups still verify and restore. |
+| An old program says that `retention.toml` is damaged | Leave that file, which marks the data as moved, and start the new program. |
+
+### Afterwards
+
+- In Rust, `CloseTime` gains `Marked` and loses `stated_or`, and `retire_signing_keys` takes a second argument.
+- The old `can-stop`, `pin` and `unpin` need routes that are gone, and an old `backup` copies no history. An outside auditor's old `pins`, `rebuild` and `totals` go on working.
+- For [a support desk](../docs/exchange.md#the-support-desk), run `rootbook desk add -c DIR`, but only once every ledger node, relay and proof server is upgraded. An earlier server would give its key the exchange's rights.
+- With the PostgreSQL recipe, have a superuser [install its event triggers](../clients/postgres/README.md#rights), and stop `follow` while you install `batches.sql`. Trading goes on, and the recipe's step 2 may exit once. Another role that closes batches needs `update` on `rootbook_migrations.watched`. If `public` may not execute functions, grant the new ones to the roles that had the old.
+
+  That step's role must be able to read and update `rootbook.settings` and the sequence `rootbook.failed_watch`, and a separate role for `follow` must be able to read and update `rootbook.settings`. A role that dumps with grants by column also needs `select (tableoid)` on `balances`.
+- The recipe refuses an `entries.sql` that reads a table or a virtual column, or uses `now()`, another changing value, or a function of yours whose body is not `begin atomic` or `return`. Rewrite such a file, with `create schema if not exists` and `create or replace function`, and put `-f entries.sql` before `-f batches.sql`.
+  If `entries.sql` writes a time or a date, upgrade from a session with the traders' time zone and `DateStyle`. The recipe keeps those for every session.

@@ -14,6 +14,6 @@
 
 **Cost** The command ends only when it has read the store, so a script must start the nodes on its output and not on its exit. The ledger's downtime loses the first fix's minute. Not timed at full size.
 
-**Left** If the command is stopped in that part, `check --store` lists what is left, which must be [copied by hand](../../docs/disasters.md#an-object-in-the-store) or takes another restore. A block cannot be made from a backup that ends inside it.
+**Left** If the command is stopped in that part, `check --store` lists what is left, which must be [copied by hand](../../docs/runbook.md#an-object-in-the-store) or takes another restore. A block cannot be made from a backup that ends inside it.
 
 **Tests** `crates/archive/tests/history/mending.rs`, and `a_restore_makes_a_damaged_pin_again_from_a_backup_that_has_only_its_run` in `crates/rootbook/tests/operations/backups_in_use.rs`.

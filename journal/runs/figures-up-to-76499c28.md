@@ -9,7 +9,7 @@ All figures with an anchor in a bucket or etcd are from before each proof waited
 
 Unless a row says otherwise, there were 300 million entries, 50,000 changes every 500 ms and 20,000 proofs a second. Each node had an AMD EPYC virtual machine with 8 cores and 32 GiB, on a shared host about 2 ms from the others. None was picked for its speed.
 
-The first three sections are of [one run on 50 machines](../runs/full-size.md), by [`bench cluster -c`](../../docs/performance.md#on-other-machines) with skewed keys. It had five ledger nodes, two proof servers and five relays. Its 30 auditors had 4 cores and 16 GiB, 100 ms away.
+The first three sections are of [one run on 50 machines](../runs/full-size.md), by [`bench cluster -c`](../../docs/performance.md#method) with skewed keys. It had five ledger nodes, two proof servers and five relays. Its 30 auditors had 4 cores and 16 GiB, 100 ms away.
 The store was one MinIO over four machines. Each case ran once, and no earlier release ran in turn.
 
 ## Close to root, and to a cosigned proof

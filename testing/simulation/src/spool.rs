@@ -100,7 +100,7 @@ impl Writer<'_> {
             .map_or(0, |(signed, _)| signed.header.id.0)
     }
 
-    /// The table of stops in `docs/exchange.md`.
+    /// What "The spool folder" in `docs/exchange.md` says to do about a stop.
     async fn mend(&self, mut stops: UnboundedReceiver<Stop>) -> Result<()> {
         let mut random = self.process.machine.random();
         while let Some(stop) = stops.recv().await {

@@ -71,45 +71,30 @@ fn commands(shell: &Shell) -> String {
     groups.map(group).collect()
 }
 
-/// One line for the command, or one for each of its subcommands.
+/// One line for the command, or one for each of its subcommands. Flags are left to `--help`.
 fn command(shell: &Shell, name: &str, about: &str) -> String {
     let help = shell.run(&format!("{name} -h")).succeeds();
-    let usage = help.lines().find(|line| line.starts_with("Usage:")).unwrap();
-    let (mut synopsis, mut flags, mut subcommands) = (name.to_owned(), Vec::new(), String::new());
+    let mut synopsis = name.to_owned();
+    let mut subcommands = String::new();
     for (heading, entries) in sections(&help) {
         for (entry, description) in entries {
             match heading {
-                "Commands" if entry == "help" => {}
-                "Commands" => {
+                "Commands" if entry != "help" => {
                     subcommands += &command(shell, &format!("{name} {entry}"), &description)
                 }
                 "Arguments" => {
                     synopsis +=
                         &format!(" {}", entry.replace("...>...", "...").replace(['<', '>'], ""))
                 }
-                _ => flags.extend(flag(entry, &description, usage)),
+                _ => {}
             }
         }
     }
-    if flags.is_empty() && !subcommands.is_empty() {
+    if !subcommands.is_empty() {
         return subcommands;
     }
     let summary = about.split(". ").next().unwrap();
-    let line = format!("- `{synopsis}`: {summary}. {}", flags.join(" "));
-    format!("{}\n{subcommands}", line.trim_end())
-}
-
-fn flag(entry: &str, description: &str, usage: &str) -> Option<String> {
-    let name = entry.split(' ').find(|word| word.starts_with("--"))?;
-    let default = description.split_once("[default: ").and_then(|(_, rest)| rest.split_once(']'));
-    match default {
-        _ if ["--help", "--json"].contains(&name) => None,
-        _ if usage.split(' ').any(|word| word == name) => Some(format!("**`{name}`**")),
-        Some((value, _)) if entry.contains('<') && !value.contains(' ') => {
-            Some(format!("`{name}={value}`"))
-        }
-        _ => Some(format!("`{name}`")),
-    }
+    format!("- `{synopsis}`: {summary}.\n")
 }
 
 /// Each table of defaults once, after all the places where roles have it.

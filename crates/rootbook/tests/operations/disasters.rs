@@ -1,6 +1,6 @@
-//! Causes each disaster of `docs/disasters.md`, and follows that page's commands.
+//! Causes each disaster of `docs/runbook.md`, and follows that page's commands.
 //!
-//! With `--nocapture`, each test prints the time for the page's table.
+//! With `--nocapture`, each test prints the time until the next root.
 
 use std::collections::VecDeque;
 use std::fs;
@@ -17,15 +17,17 @@ use crate::shell::{eventually, own_ports};
 use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 use crate::sites::THREE_SITES;
 
-/// Each heading, with the blocks of code below it.
+/// Each heading under "Disasters", which ends the page, with the blocks of code below it.
 fn sections() -> Vec<(String, VecDeque<String>)> {
-    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/disasters.md");
+    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/runbook.md");
+    let page = fs::read_to_string(page).unwrap();
+    let (_, disasters) = page.split_once("\n## Disasters\n").unwrap();
     let section = |text: &str| {
         let heading = text.lines().next().unwrap().trim_matches(['#', ' ']).to_owned();
         let block = |code: &str| code.strip_prefix("console\n").expect("it is run").to_owned();
         (heading, text.split("```").skip(1).step_by(2).map(block).collect())
     };
-    fs::read_to_string(page).unwrap().split("\n##").map(section).collect()
+    disasters.split("\n##").map(section).collect()
 }
 
 /// One section of the page.
