@@ -36,19 +36,19 @@ enrolling an auditor, old evidence, the rollback check, and the recovery of a lo
 | Start | 0 | 243 | The README's commands |
 | Concepts | 684 | 752 | |
 | The exchange | 4,673 | 1,740 | Statements, and the support desk |
-| The operator | 7,062 | 1,986 | The store, keys and sites |
+| The operator | 7,062 | 2,003 | The store, keys and sites |
 | The auditor | 2,869 | 1,126 | |
 | The user | 1,924 | 551 | Old evidence |
 | Runbook | 5,174 | 2,844 | Disasters, and leaked keys |
 | Guarantees | 3,242 | 3,167 | |
 | Known issues | 1,904 | 1,651 | |
-| Performance | 2,800 | 1,419 | |
+| Performance | 2,800 | 1,423 | |
 | Reference | 7,174 | 5,151 | |
 | Design | 5,167 | 1,235 | |
 | Four pages on upgrading | 5,955 | 0 | Their steps are in the changelog |
-| All of `docs/` but the spec | 48,628 | 21,865 | |
+| All of `docs/` but the spec | 48,628 | 21,886 | |
 | README | 1,403 | 931 | |
-| Changelog | 2,741 | 2,464 | |
+| Changelog | 2,741 | 2,498 | |
 
 The counts are those of `wc -w`, which takes a table's bars for words.
 
