@@ -142,6 +142,7 @@ impl FreshnessChecker {
         let timeout = Duration::from_millis(settings.timeout_ms);
         let mut rounds = Rounds::new(transport.clone(), held, timeout);
         let (mut due, mut period) = (Instant::now(), Duration::ZERO);
+        let mut last_took = Duration::ZERO;
         // Rounds that overlap fail together, and count once.
         let (mut failures, mut failed_at) = (0, Instant::now());
         let mut warming = interval_at(Instant::now() + warm_every, warm_every);
@@ -164,6 +165,7 @@ impl FreshnessChecker {
             tokio::select! {
                 biased;
                 (round, freshness) = rounds.next_ended() => {
+                    last_took = round.began.elapsed();
                     if freshness.is_fresh() {
                         failures = 0;
                     } else if round.began >= failed_at {
@@ -178,7 +180,7 @@ impl FreshnessChecker {
                     let servers = transport.roster().with_role(Role::Prover).count();
                     let requests = self.threads.iter().map(|it| it.requests.swap(0, Relaxed));
                     period = settings.period(servers, requests.fold(0, u32::saturating_add));
-                    due = (due + period).max(Instant::now());
+                    due = (due + period).max(Instant::now() + rounds.spacing(last_took));
                     rounds.begin(self.take_waiting(due));
                 }
             }

@@ -109,6 +109,12 @@ impl Rounds {
         self.under_way.len() < AT_ONCE
     }
 
+    /// The least time before the next round, if each lasts as long as `last` did. Slow rounds that began
+    /// close together would take every place, and a request would wait out theirs and then its own.
+    pub fn spacing(&self, last: Duration) -> Duration {
+        if 2 * self.under_way.len() < AT_ONCE { Duration::ZERO } else { last / AT_ONCE as u32 }
+    }
+
     pub fn begin(&mut self, waiting: Vec<oneshot::Sender<Freshness>>) {
         let seals = self.recount();
         self.last_number += 1;

@@ -3,15 +3,17 @@
 use std::num::NonZero;
 use std::sync::{Arc, OnceLock};
 
+use futures::StreamExt;
 use futures::future::join_all;
-use rootbook_io::Tcp;
+use futures::stream::FuturesOrdered;
+use rootbook_io::{Network, Pipes, Tcp};
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::newest::{LOOK_HEADER, LOOKERS_HEADER, Look, Lookers, VOTERS_HEADER};
 use rootbook_rpc::{Member, Refusal, Request, Roster, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use self::Mood::{Answering, Delayed, Refusing};
+use self::Mood::{Answering, Delayed, Far, Refusing};
 use super::*;
 
 /// Fewer than a test's sockets allow, so that the limit shows.
@@ -26,6 +28,8 @@ enum Mood {
     Answering,
     /// Reads its seal at once, but the answer is delayed until the mood changes.
     Delayed,
+    /// The same, for this long.
+    Far(Duration),
     Refusing,
 }
 
@@ -46,14 +50,15 @@ struct Fixture {
 
 impl Fixture {
     async fn start(held: BatchNumber, nodes: &[(u64, Mood)], timeout: Duration) -> Self {
-        Self::warming(held, nodes, timeout, 60 * LONG).await
+        Self::over(Arc::new(Tcp), held, nodes, timeout, 60 * LONG).await
     }
 
-    async fn warming(
+    async fn over(
+        network: Arc<dyn Network>,
         held: BatchNumber,
         nodes: &[(u64, Mood)],
         timeout: Duration,
-        every: Duration,
+        warm_every: Duration,
     ) -> Self {
         let member = |name: String, role, key, address| Member {
             name,
@@ -68,7 +73,7 @@ impl Fixture {
         for (index, &(seal, mood)) in (0..).zip(nodes) {
             let name = format!("ledger-{index}");
             let roster = Roster::new(members.clone()).unwrap();
-            let transport = Transport::plain(Arc::new(Tcp), &name, roster);
+            let transport = Transport::plain(network.clone(), &name, roster);
             let server = transport.with_listen_address("127.0.0.1:0").listen().await.unwrap();
             let address = format!("127.0.0.1:{}", server.port().unwrap());
             members.push(member(name, Role::Ledger, [index; 32], Some(address)));
@@ -87,6 +92,9 @@ impl Fixture {
                     if mood == Refusing {
                         return Err(Refusal::unavailable("not voting"));
                     }
+                    if let Far(time) = mood {
+                        sleep(time).await;
+                    }
                     node.state.subscribe().wait_for(|now| now.1 != Delayed).await.unwrap();
                     let mut answer = reply::bytes(seal.to_be_bytes().to_vec());
                     if let Some(voters) = node.voters.get() {
@@ -102,14 +110,16 @@ impl Fixture {
             };
             tokio::spawn(server.serve(answer, CancellationToken::new()));
         }
-        let transport = Transport::plain(Arc::new(Tcp), "prover", Roster::new(members).unwrap());
+        let transport = Transport::plain(network, "prover", Roster::new(members).unwrap());
         let (held, watched) = watch::channel(Some(held));
         let checker = Arc::new(FreshnessChecker::default());
         let timeout_ms = timeout.as_millis() as u64;
         let settings =
             RoundSettings { timeout_ms, per_s: ROUNDS_PER_S, ..RoundSettings::default() };
         let holder = checker.clone();
-        tokio::spawn(async move { holder.hold_rounds(transport, watched, settings, every).await });
+        tokio::spawn(
+            async move { holder.hold_rounds(transport, watched, settings, warm_every).await },
+        );
         Self { nodes: started, held, checker }
     }
 
@@ -261,6 +271,28 @@ async fn a_round_does_not_wait_for_the_one_before_but_only_so_many_overlap() {
     );
 }
 
+/// All eight once began within 30 ms, and whoever came next waited for their end and then for a round.
+#[tokio::test(start_paused = true)]
+async fn slow_rounds_spread_out_so_that_a_request_waits_for_little_more_than_one() {
+    for round in [15, 70, 400].map(Duration::from_millis) {
+        let pipes = Arc::new(Pipes::default());
+        let fixture = Fixture::over(pipes, BatchNumber(5), &[(5, Far(round))], LONG, LONG).await;
+        let wait_from = async |ms| {
+            sleep(Duration::from_millis(ms)).await;
+            let arrived = Instant::now();
+            assert_eq!(fixture.checker.check().await, fresh(BatchNumber(5)));
+            arrived.elapsed()
+        };
+        let requests = FuturesOrdered::from_iter((0..6_000).map(|request| wait_from(request / 2)));
+        // It must first have seen rounds end.
+        let mut waits: Vec<_> = requests.skip(2_000).collect().await;
+        waits.sort();
+        let (median, longest) = (waits[waits.len() / 2], waits[waits.len() - 1]);
+        println!("rounds of {round:?}: a wait of {median:?}, and {longest:?} at most");
+        assert!(longest <= round * 5 / 4 + 5 * TIMER_TICK);
+    }
+}
+
 /// As for a process that was paused, and finds old answers in its sockets when it wakes.
 #[tokio::test]
 async fn answers_that_missed_their_round_count_for_no_other() {
@@ -337,7 +369,8 @@ async fn the_new_voters_are_found_once_the_former_are_gone() {
 /// The node holds back its answers, so each question is on a connection of its own.
 #[tokio::test]
 async fn in_a_lull_a_connection_is_kept_in_use_for_every_round_that_may_overlap() {
-    let fixture = Fixture::warming(BatchNumber(5), &[(5, Delayed)], LONG, TIMER_TICK).await;
+    let fixture =
+        Fixture::over(Arc::new(Tcp), BatchNumber(5), &[(5, Delayed)], LONG, TIMER_TICK).await;
     tokio::time::timeout(LONG, fixture.until_each_was_asked(8)).await.unwrap();
     // Those answers are from before the request.
     fixture.set_all(BatchNumber(6), Delayed);
