@@ -7,7 +7,7 @@ use std::time::Duration;
 use rootbook_client::prove::{
     FetchError, MomentError, ProofClient, ProofServer, ProveError, Proven,
 };
-use rootbook_io::Tcp;
+use rootbook_io::{Pipes, Tcp};
 use rootbook_protocol::{BatchId, BatchNumber, *};
 use rootbook_rpc::{Exposure, Limits, PublicServer, Refusal, Request, query, read_body, reply};
 use tokio_util::sync::CancellationToken;
@@ -92,6 +92,24 @@ async fn balanced(mocks: Vec<Mock>) -> ProofServer {
 }
 
 impl Mock {
+    /// In memory, for a paused clock. Every call takes `trip` longer, and those for proofs are counted.
+    async fn at_distance(self, trip: Duration) -> (ProofServer, Arc<AtomicUsize>) {
+        const ADDRESS: &str = "127.0.0.1:7100";
+        let pipes = Arc::new(Pipes::default());
+        let server = PublicServer::listen(&*pipes, ADDRESS, &Exposure::Loopback, Limits::default());
+        let proofs = Arc::new(AtomicUsize::new(0));
+        let counted = proofs.clone();
+        let handler = move |request: Request| {
+            counted.fetch_add((request.uri().path() == "/v1/checks").into(), Ordering::Relaxed);
+            async move {
+                tokio::time::sleep(trip).await;
+                self.answer(request, &AtomicUsize::new(self.cosigners)).await.map(reply::bytes)
+            }
+        };
+        tokio::spawn(server.await.unwrap().serve(handler, CancellationToken::new()));
+        (ProofServer::new(pipes, &format!("http://{ADDRESS}"), None).unwrap(), proofs)
+    }
+
     async fn start(self) -> ProofServer {
         balanced(vec![self]).await
     }
@@ -100,7 +118,7 @@ impl Mock {
         if let Some(refusal) = self.refusal {
             return Err(refusal("no"));
         }
-        if request.uri().path() == "/healthz" {
+        if ["/healthz", "/readyz"].contains(&request.uri().path()) {
             return Ok(Vec::new());
         }
         let asset = "BTC".parse().unwrap();
@@ -360,4 +378,28 @@ async fn a_silent_server_is_left_long_before_its_time_out_and_then_asked_last() 
     // This one has its cosignatures only in a later round.
     let proven = tokio::time::timeout(for_ever / 60, prove(with(HONEST).await, "BTC", None)).await;
     assert_eq!(proven.unwrap().unwrap().statement.cosigners, 3);
+}
+
+/// A server in a slow site answered its health checks in time, and so kept its users.
+#[tokio::test(start_paused = true)]
+async fn a_server_is_left_if_the_next_is_much_nearer_and_ready_but_not_for_a_long_proof() {
+    let ms = Duration::from_millis;
+    let taking = |time| Mock { delay: ms(time), ..HONEST };
+    let starting = Mock { refusal: Some(Refusal::unavailable), ..HONEST };
+    for (first, second, expected) in [
+        ((taking(900), 175), (HONEST, 20), [1, 4]),
+        // Its answer still comes first.
+        ((taking(300), 175), (taking(200), 20), [1, 4]),
+        ((taking(900), 175), (starting, 20), [4, 0]),
+        ((taking(900), 250), (HONEST, 200), [4, 0]),
+        ((taking(2_000), 20), (HONEST, 0), [4, 0]),
+    ] {
+        let first = first.0.at_distance(ms(first.1)).await;
+        let second = second.0.at_distance(ms(second.1)).await;
+        let client = ProofClient::new(vec![first.0, second.0], trust());
+        for _ in 0..4 {
+            prove(client.clone(), "BTC", None).await.unwrap();
+        }
+        assert_eq!([first.1, second.1].map(|proofs| proofs.load(Ordering::Relaxed)), expected);
+    }
 }

@@ -264,6 +264,7 @@ impl fmt::Display for Report {
             (counts.expired_proofs, "requests whose root left the window"),
             (counts.refusals, "tries refused"),
             (counts.errors, "tries that met an error"),
+            (counts.queued_tries, "tries that waited for want of --connections"),
             (counts.failed_proofs, "requests never answered"),
         ];
         for (count, what) in setbacks.into_iter().filter(|&(count, _)| count > 0) {

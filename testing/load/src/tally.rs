@@ -80,6 +80,8 @@ pub struct Counts {
     pub refusals: u64,
     /// Tries that met a broken connection or a time-out.
     pub errors: u64,
+    /// Tries that had to wait for one of the generator's own connections.
+    pub queued_tries: u64,
     /// Requests that no server answered in time.
     pub failed_proofs: u64,
     /// Answers that broke a promise.

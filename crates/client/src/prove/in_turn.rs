@@ -1,4 +1,4 @@
-//! Going through the servers, with no wait for one that is silent.
+//! Going through the servers, with no wait for one that is silent or slow.
 
 use std::ops::ControlFlow;
 
@@ -7,10 +7,10 @@ use futures::{FutureExt, StreamExt};
 
 use super::ProofServer;
 
-/// Starts each call once the one before has ended or its server has fallen silent, until one breaks.
-/// Servers that were silent lately come last.
+/// Starts each call once the one before has ended or its server has proved silent or slow, until one
+/// breaks. Servers that did so lately come last.
 ///
-/// A call to a silent server goes on, since it may be the user's own link that is slow. It is given up
+/// A call to such a server goes on, since it may be the user's own link that is slow. It is given up
 /// once every server has had its turn, if what another said `will_do`.
 pub async fn in_turn<B, C, F>(
     mut calls: Vec<(&ProofServer, F)>,
@@ -20,13 +20,14 @@ where
     F: Future<Output = ControlFlow<B, C>>,
 {
     calls.sort_by_cached_key(|(server, _)| server.is_passed_over());
-    let count = calls.len();
+    let servers = Vec::from_iter(calls.iter().map(|(server, _)| *server));
     let mut asked = FuturesUnordered::new();
     let mut outcomes = Vec::new();
     for (place, (server, call)) in calls.into_iter().enumerate() {
         asked.push(call.map(move |ended| (place, ended)));
-        let has_alternative = place + 1 < count || outcomes.iter().any(will_do);
-        let mut silence = std::pin::pin!(server.until_silent());
+        let next = servers.get(place + 1).copied();
+        let has_alternative = next.is_some() || outcomes.iter().any(will_do);
+        let mut left = std::pin::pin!(server.until_left_for(next));
         loop {
             tokio::select! {
                 biased;
@@ -36,7 +37,7 @@ where
                         break;
                     }
                 }
-                () = &mut silence, if has_alternative => break,
+                () = &mut left, if has_alternative => break,
             }
         }
     }

@@ -106,8 +106,8 @@ impl ProveError {
     }
 }
 
-/// Asks its servers in order, and believes none of them. It turns from a silent one in 0.6 s, and then
-/// asks that one last.
+/// Asks its servers in order, and believes none of them. It turns from a silent or slow one within
+/// 0.6 s, and then asks that one last.
 #[derive(Clone)]
 pub struct ProofClient {
     servers: Vec<ProofServer>,

@@ -1,5 +1,6 @@
 //! The public proof API, call by call. Nothing here checks an answer.
 
+use std::future::pending;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,9 @@ const ANSWER_LIMIT_BYTES: usize = 16 << 20;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Well above a proof from disk with tags in every slice, at 300 million entries.
 const LONGEST_PROOF: Duration = Duration::from_secs(600);
-/// How long a silent server is asked last, before one call tries it again.
+/// A server is slow if another, which is asked this much later, says first that it is ready.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// How long a silent or slow server is asked last, before one call tries it again.
 const PASSED_OVER: Duration = Duration::from_secs(5);
 const TURNED_AWAY: &str = "it closed the connection at once, as an overloaded server does";
 const NO_CHECKS: &str =
@@ -32,8 +35,8 @@ const NO_MOMENTS: &str =
 pub struct ProofServer {
     peer: Peer,
     timeout: Duration,
-    /// When it was found silent or last put on trial, unless it has answered since.
-    silent: Arc<Mutex<Option<Instant>>>,
+    /// When it was found silent or slow, or last put on trial, unless it has answered a later call.
+    passed_over: Arc<Mutex<Option<Instant>>>,
     token: Option<Arc<Token>>,
 }
 
@@ -122,7 +125,7 @@ impl ProofServer {
         authority_pem: Option<&str>,
     ) -> io::Result<Self> {
         let peer = Peer::public(network, url, authority_pem)?;
-        Ok(Self { peer, timeout: DEFAULT_TIMEOUT, silent: Arc::default(), token: None })
+        Ok(Self { peer, timeout: DEFAULT_TIMEOUT, passed_over: Arc::default(), token: None })
     }
 
     /// Bounds each call, beyond any wait that it asks for. The default is 3 s.
@@ -227,13 +230,33 @@ impl ProofServer {
         self.peer.get("/healthz").timeout(Self::QUIET).send_unchecked().await.is_ok()
     }
 
-    /// For a call that has just begun. A server that is only slow to answer it is not silent.
-    pub async fn until_silent(&self) {
+    /// Whether it [shows life](Self::shows_life), and not much later than `rival` would. A user's own
+    /// slow link holds up both alike, and a wait for auditors or the store holds up neither.
+    pub async fn keeps_up_with(&self, rival: &Self) -> bool {
+        let outrun = async {
+            sleep(HEAD_START).await;
+            if rival.ready().await.is_err() {
+                pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            is_alive = self.shows_life() => is_alive,
+            () = outrun => false,
+        }
+    }
+
+    /// For a call that has just begun. It ends once the server is silent, or does not keep up with `next`.
+    pub async fn until_left_for(&self, next: Option<&Self>) {
         let mut pause = Self::QUIET;
         loop {
             sleep(pause).await;
-            if !self.shows_life().await {
-                *self.silent.lock() = Some(Instant::now());
+            let is_kept = match next {
+                Some(next) => self.keeps_up_with(next).await,
+                None => self.shows_life().await,
+            };
+            if !is_kept {
+                *self.passed_over.lock() = Some(Instant::now());
                 return;
             }
             pause = self.timeout.min(2 * pause);
@@ -242,7 +265,7 @@ impl ProofServer {
 
     /// Whether to ask others first. Now and then it says no, so that one call finds out if it is back.
     pub fn is_passed_over(&self) -> bool {
-        match &mut *self.silent.lock() {
+        match &mut *self.passed_over.lock() {
             Some(since) if since.elapsed() >= PASSED_OVER => {
                 *since = Instant::now();
                 false
@@ -307,8 +330,9 @@ impl ProofServer {
         let mut body = request.encode();
         self.token.iter().for_each(|token| token.write(&mut body));
         let call = self.peer.post(path, body).repeatable();
+        let began = Instant::now();
         let answer = decoded(call.timeout(self.timeout + wait)).await?;
-        *self.silent.lock() = None;
+        self.passed_over.lock().take_if(|since| *since <= began);
         Ok(answer)
     }
 }

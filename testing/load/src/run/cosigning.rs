@@ -22,10 +22,11 @@ pub async fn follow(shared: Arc<Shared>, batch: BatchNumber) {
     servers.sort_by_cached_key(|server| server.is_passed_over());
     for (tried, server) in servers.iter().cycle().enumerate() {
         // As a user's client does. The last is waited for, since all may be only busy.
+        let next = servers.get(tried + 1).copied();
         let turn = tokio::select! {
             biased;
             turn = watch.turn(server) => turn,
-            () = server.until_silent(), if tried + 1 < servers.len() => continue,
+            () = server.until_left_for(next), if next.is_some() => continue,
         };
         match turn {
             Ok(true) | Err(Failure::Fetch(FetchError::TooOld(_))) => return,

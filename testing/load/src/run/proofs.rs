@@ -2,6 +2,7 @@
 //! Or, flat out, each as soon as its last was.
 
 mod silence;
+mod slowness;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, iter, thread};
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_checker::spec::MOST_LAG;
@@ -24,6 +25,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
 use self::silence::Silence;
+use self::slowness::Slowness;
 use super::connection::Connection;
 use super::distance::Distance;
 use super::shared::{PROOF_PATIENCE, Shared, oldest_provable};
@@ -35,6 +37,8 @@ const TRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a server that failed is passed over while another is left to try.
 const AVOIDED: Duration = Duration::from_millis(250);
+/// At whether a server is silent or slow.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Requests are due in bursts this far apart. Finer would cost more in wake-ups than in requests.
 const TICK: Duration = Duration::from_micros(250);
 const PROOFS_A_THREAD: u32 = 10_000;
@@ -127,8 +131,16 @@ struct Pool {
     connections: Semaphore,
     avoided_until: Cell<Instant>,
     silence: Silence,
+    slowness: Slowness,
     /// The newest batch that the server has answered from.
     newest: Cell<BatchNumber>,
+}
+
+impl Pool {
+    fn could_answer_promptly(&self) -> bool {
+        let is_sound = !self.silence.is_silent() && !self.slowness.is_slow();
+        is_sound && self.connections.available_permits() > 0
+    }
 }
 
 struct Question {
@@ -170,6 +182,7 @@ impl Users {
             connections: Semaphore::new(connections),
             avoided_until: Cell::new(Instant::now()),
             silence: Silence::default(),
+            slowness: Slowness::default(),
             newest: Cell::new(shared.schedule.before),
         };
         Self { pools: servers.iter().map(pool).collect(), shared, tally }
@@ -186,8 +199,9 @@ impl Users {
         for place in (0..self.pools.len()).filter(|_| self.pools.len() > 1 && !load.flat_out) {
             let users = self.clone();
             watchers.spawn_local(async move {
-                let Pool { silence, server, .. } = &users.pools[place];
-                silence.watch(server).await
+                let Pool { silence, slowness, server, .. } = &users.pools[place];
+                let next = &users.pools[(place + 1) % users.pools.len()].server;
+                join(silence.watch(server), slowness.watch(server, next)).await
             });
         }
         match load.flat_out {
@@ -317,13 +331,19 @@ impl Users {
         loop {
             let pool = &self.pools[(question.first_pool + tries) % self.pools.len()];
             tries += 1;
+            let is_outrun =
+                || pool.slowness.is_slow() && self.pools.iter().any(Pool::could_answer_promptly);
+            let has_just_failed = || pool.avoided_until.get() > Instant::now();
             let is_avoided = || match pool.silence.is_silent() {
                 true => self.pools.iter().any(|other| !other.silence.is_silent()),
-                false => tries < self.pools.len() && pool.avoided_until.get() > Instant::now(),
+                false => tries < self.pools.len() && (has_just_failed() || is_outrun()),
             };
             // A silent server holds all its connections, so this comes before the wait for one too.
             if is_avoided() {
                 continue;
+            }
+            if pool.connections.available_permits() == 0 {
+                self.tally.lock().counts.queued_tries += 1;
             }
             let permit = pool.connections.acquire().await.expect("it is never closed");
             if Instant::now() > deadline {
@@ -335,7 +355,9 @@ impl Users {
                 pool.idle.borrow_mut().pop_front().expect("the permit stands for one");
             connection.distance = question.distance;
             let tried = pool.silence.unless_fallen(self.try_once(pool, &mut connection, question));
+            let sent = Instant::now();
             let tried = tried.await;
+            pool.slowness.note_call(sent.elapsed());
             let answer_bytes = connection.take_answer_bytes();
             let cost = Cost { answer_bytes, round_trips: connection.take_round_trips() };
             if !load.keeps_connections() {

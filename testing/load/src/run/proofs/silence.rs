@@ -1,13 +1,12 @@
 //! Noticing that a server has fallen silent, by the client library's rule and once for all its users.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use rootbook_client::prove::ProofServer;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+use super::LOOK_EVERY;
 
 #[derive(Default)]
 pub struct Silence {
