@@ -64,7 +64,7 @@ The time grew with the layers: 3, 6 and 12, at two requests for each cell and la
 Together, the last two answered [3.4 times as many checks](served-pins.md#a-crowd-at-a-batch-that-is-not-served) in a short crowd on a small ledger. **None was timed by itself, or at full size.** The example `full_day` now prints a portfolio's CPU time and requests, and has not been run since.
 `past.entries_per_s` keeps a lasting crowd from using that width: after five seconds' worth, each line rebuilds 3 million entries a second.
 
-A second and tens of requests stay [out of reach](crowds-and-outages.md#requests-to-the-store). `--all` proves 192 absences, each of which needs its whole cell.
+A second and tens of requests stay [out of reach](past-portfolios.md). `--all` proves 192 absences, each of which needs its whole cell.
 
 ## What is still slow
 
