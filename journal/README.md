@@ -92,6 +92,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Cosignatures in the store](cosignatures-in-the-store.md)
 - [The one rule that deletes](retention-policy.md)
 - [Reading the past](reading-the-past.md)
+- [Where a past portfolio's time goes](past-portfolios.md)
 - [Pacing reads of the store](pacing.md)
 - [Serving a crowd at a pinned batch](served-pins.md)
 - [Packing a million changes a second](packing-a-million.md)
@@ -146,6 +147,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One call for a check, and a port that makes way](one-call-checks.md)
 - [Serving a crowd](crowds.md)
 - [Answering users through crowds, outages and questions about the past](crowds-and-outages.md)
+- [Proofs while a site is slow](slow-sites.md)
 - [What a process must not run out of](starved-processes.md)
 - [The defaults](defaults.md)
 - [Assumptions and defaults](assumptions.md)
@@ -186,6 +188,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The final check](runs/final-check.md)
 - [At full size, with the store](runs/full-size.md)
 - [A lost site at full size](runs/sites-at-full-size.md)
+- [The cliffs' scripts at 0.4.0](runs/cliffs-at-0-4-0.md)
 - [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md), [at `3f7db251`](where-the-time-goes-3f7db251.md), [at `57a9a0c1`](where-the-time-goes-57a9a0c1.md) and [at `9cda93d5`](where-the-time-goes-9cda93d5.md)
 - [The manual's figures up to `76499c28`](runs/figures-up-to-76499c28.md)
 - [A crash day and a crowd](runs/crash-day.md)
