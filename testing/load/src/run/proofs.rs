@@ -37,8 +37,6 @@ const TRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How long a server that failed is passed over while another is left to try.
 const AVOIDED: Duration = Duration::from_millis(250);
-/// At whether a server is silent or slow.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// Requests are due in bursts this far apart. Finer would cost more in wake-ups than in requests.
 const TICK: Duration = Duration::from_micros(250);
 const PROOFS_A_THREAD: u32 = 10_000;

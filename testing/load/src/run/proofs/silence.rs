@@ -1,12 +1,13 @@
 //! Noticing that a server has fallen silent, by the client library's rule and once for all its users.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use rootbook_client::prove::ProofServer;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::LOOK_EVERY;
+pub const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Silence {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rootbook_client::prove::ProofServer;
 use tokio::time::sleep;
 
-use super::LOOK_EVERY;
+use super::silence::LOOK_EVERY;
 
 #[derive(Default)]
 pub struct Slowness {
