@@ -127,7 +127,7 @@ pub struct LinkedSlots {
 enum Reader {
     /// A root may be waiting for its reads.
     Writer,
-    /// Its reads are never repeated, since each could put a writer to sleep.
+    /// Its calls are never repeated, since each could put a writer to sleep.
     Other,
 }
 
@@ -215,6 +215,10 @@ impl LinkedSlots {
         }
     }
 
+    fn repeats_for(&self, reader: Reader) -> bool {
+        reader == Reader::Writer && self.locks_names()
+    }
+
     /// Reads `slots` side by side into `view`: only their heads, but for `whole`.
     async fn fetch(
         &self,
@@ -223,7 +227,7 @@ impl LinkedSlots {
         whole: Option<u64>,
         view: &mut View,
     ) -> Result<(), StoreError> {
-        let may_sleep = reader == Reader::Writer && self.locks_names();
+        let may_sleep = self.repeats_for(reader);
         let reads = slots.iter().map(|&slot| async move {
             let range = (whole != Some(slot)).then_some(0..HEAD_BYTES as u64);
             let name = slot_name(slot);
@@ -263,7 +267,7 @@ impl LinkedSlots {
     }
 
     /// Fails unless all that `view` has up to `slot` counts.
-    async fn settle(&self, view: &View, slot: u64) -> Result<(), StoreError> {
+    async fn settle(&self, reader: Reader, view: &View, slot: u64) -> Result<(), StoreError> {
         view.check()?;
         let counted = self.newest_seen.lock().map(|(link, _)| link);
         let is_in_doubt = |end: &Link| {
@@ -271,7 +275,7 @@ impl LinkedSlots {
         };
         let Some(end) = view.highest().filter(is_in_doubt) else { return Ok(()) };
         let name = slot_name(end.slot);
-        match self.syncs.send(self.locks_names(), || self.service.sync(&name)).await {
+        match self.syncs.send(self.repeats_for(reader), || self.service.sync(&name)).await {
             // A reader's keys may not do it, nor a writer's with the rights that earlier releases needed.
             // A service that only looks like MinIO may have no such call.
             Err(refusal)
@@ -288,7 +292,7 @@ impl LinkedSlots {
         }
         // The power may have gone just before, and another writer have taken the slot since.
         let mut synced = View::default();
-        self.fetch(Reader::Writer, vec![end.slot], None, &mut synced).await?;
+        self.fetch(reader, vec![end.slot], None, &mut synced).await?;
         if synced.link(end.slot) != Some(end) {
             return Err(StoreError::unreachable(format!("{name} was lost before it was synced")));
         }
@@ -301,7 +305,7 @@ impl LinkedSlots {
         if view.lacks_predecessor_of(slot) {
             return Ok(Prospect::Settled(Claim::NoPredecessor));
         }
-        self.settle(&view, slot).await?;
+        self.settle(Reader::Writer, &view, slot).await?;
         let before = slot.checked_sub(1).and_then(|before| view.link(before));
         Ok(match view.link(slot).zip(view.contents) {
             Some((link, contents)) => {
@@ -363,7 +367,7 @@ impl Slots for LinkedSlots {
             view.unsynced.insert(slot);
             *self.newest_made_unsynced.lock() = Some(slot);
         }
-        self.settle(&view, slot).await?;
+        self.settle(Reader::Writer, &view, slot).await?;
         self.remember(link);
         Ok(Claim::Won)
     }
@@ -380,7 +384,7 @@ impl Slots for LinkedSlots {
         let view = self.view(around(slot, 1, 1), Some(slot)).await?;
         view.check()?;
         if let Some(link) = view.link(slot) {
-            self.settle(&view, slot).await?;
+            self.settle(Reader::Other, &view, slot).await?;
             self.remember(link);
         }
         Ok(view.contents)
@@ -397,7 +401,7 @@ impl Slots for LinkedSlots {
             let view = self.view(around(slot, 1, 2), None).await?;
             view.check()?;
             if let Some(link) = view.highest().filter(|link| link.slot == slot) {
-                self.settle(&view, slot).await?;
+                self.settle(Reader::Other, &view, slot).await?;
                 self.remember(link);
                 return Ok(Some(slot));
             }

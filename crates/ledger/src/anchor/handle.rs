@@ -306,8 +306,11 @@ impl Anchor {
     pub(crate) async fn read_from(&self, known: u64) -> Result<Vec<Slot>, AnchorError> {
         let (first, second) = try_join(self.require_here(known), self.read(known + 1)).await?;
         let Some(second) = second else { return Ok(vec![first]) };
-        let later = try_join_all((known + 2..known + READ_AHEAD).map(|it| self.read(it))).await?;
-        Ok([first, second].into_iter().chain(later.into_iter().map_while(|slot| slot)).collect())
+        // As a rule that was the last, and reads of the next names would hold up their writes.
+        let Some(third) = self.read(known + 2).await? else { return Ok(vec![first, second]) };
+        let later = try_join_all((known + 3..known + READ_AHEAD).map(|it| self.read(it))).await?;
+        let later = later.into_iter().map_while(|slot| slot);
+        Ok([first, second, third].into_iter().chain(later).collect())
     }
 
     /// A copy may have taken the anchor's name since the last time.

@@ -12,13 +12,14 @@ use rootbook_io::{LeastTime, Retry, reached};
 use rootbook_rpc::Refusal;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::way::Writing;
 use crate::halt::Halt;
 use crate::node::{Node, View};
 use crate::rules::chain::{Standing, Tip};
 use crate::rules::record::Seal;
 use crate::rules::slot::Slot;
 
-/// How long the others leave a write to the leader. Any node may do it, but a race costs a request.
+/// The least that the others leave a write to the leader. Any node may do it, but a race costs a request.
 const LEADERS_HEAD_START: Duration = Duration::from_millis(500);
 /// A store holds up one write now and then, whoever sends it. A change of leader would only add to that.
 const OVERTAKEN_IN_A_ROW: u32 = 2;
@@ -98,7 +99,9 @@ async fn advance(node: &Node) -> Infallible {
         }
         if overtaken >= OVERTAKEN_IN_A_ROW && was_overtaken {
             reached!("anchor: a peer has written what the leader could not");
-            node.leadership.offer();
+            if node.leadership.offer() {
+                tracing::warn!("peers wrote the last slots before this leader could: handing over");
+            }
         }
     }
 }
@@ -114,7 +117,7 @@ fn wanted_slot(standing: &Standing) -> Option<u64> {
 /// `began` says since when it has been trying, until it succeeds.
 async fn get(node: &Node, wanted: Option<u64>, began: &mut Option<Instant>) -> Infallible {
     if let Some(number) = wanted {
-        until_due(node, number).await;
+        let _due = until_due(node, number).await;
         *began = Some(Instant::now());
         let mut retry = Retry::doubling(FIRST_PAUSE, LONGEST_PAUSE);
         while !try_to_get(node, number).await {
@@ -125,7 +128,8 @@ async fn get(node: &Node, wanted: Option<u64>, began: &mut Option<Instant>) -> I
     pending().await
 }
 
-async fn until_due(node: &Node, number: u64) {
+/// Where readers hold up a writer, this node's give way from when the slot is needed, whoever writes it.
+async fn until_due(node: &Node, number: u64) -> Option<Writing<'_>> {
     let mut standing = node.anchor.standing.subscribe();
     let mut wanted_commit = node.anchor.wanted_commit.subscribe();
     let mut news = node.anchor.news();
@@ -138,7 +142,7 @@ async fn until_due(node: &Node, number: u64) {
                         break;
                     }
                 }
-                _ => return,
+                _ => return None,
             }
             tokio::select! {
                 biased;
@@ -147,13 +151,16 @@ async fn until_due(node: &Node, number: u64) {
             }
         }
         let its_turn = |now: &Standing| matches!(now, Standing::Level(it) if it.is_its_turn);
-        drop(timeout(LEADERS_HEAD_START, standing.wait_for(its_turn)).await);
+        let due = node.anchor.locks_names().then(|| node.anchor.way.expect(number));
+        let head_start = node.anchor.way.time_for_a_write(LEADERS_HEAD_START);
+        drop(timeout(head_start, standing.wait_for(its_turn)).await);
+        due
     };
     tokio::select! {
         biased;
-        () = needed => {}
+        due = needed => due,
         // No peer tells of a slot after it has told of a later one.
-        _ = news.wait_for(|slots| slots.range(number + 1..).next().is_some()) => {}
+        _ = news.wait_for(|slots| slots.range(number + 1..).next().is_some()) => None,
     }
 }
 

@@ -173,7 +173,7 @@ impl KnownAnchor {
     pub(super) async fn write(&self, slot: Slot) -> Result<Arc<Slot>, AnchorError> {
         let began = Instant::now();
         // Until the slot is learnt, which those who gave way then rely on.
-        let _writing = self.way.write(slot.number, self.anchor.slots().locks_names()).await;
+        let _writing = self.way.write(slot.number, self.locks_names()).await;
         let claim = async {
             let before = slot.number - 1;
             self.require_confirmed(before).await?;
@@ -276,7 +276,14 @@ impl KnownAnchor {
     pub(super) async fn round_trip(&self) -> Option<Duration> {
         let began = Instant::now();
         self.anchor.require(FOUNDING_SLOT).await.ok()?;
+        if self.locks_names() {
+            self.way.note_read(began.elapsed());
+        }
         Some(began.elapsed())
+    }
+
+    pub(super) fn locks_names(&self) -> bool {
+        self.anchor.slots().locks_names()
     }
 
     pub(super) async fn last(&self) -> Result<Arc<Slot>, AnchorError> {

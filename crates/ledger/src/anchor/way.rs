@@ -1,25 +1,44 @@
 //! A node's write to the anchor has the right of way over its reads for freshness.
 //!
 //! A MinIO of several servers locks each name, and a write that meets a reader sleeps before it tries
-//! again. Steady reads of the next slot would therefore stop roots. Only time depends on this file.
+//! again. Steady reads of the next slot would therefore stop roots. The slower that store is, the longer
+//! each call holds the lock, so every wait here grows with a read's time. Only time depends on this file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 /// A write that hangs must not make proofs stale, so its slot is read once in each such time.
 const WRITE_IS_OVERDUE: Duration = Duration::from_millis(150);
-/// The longest that a write waits for reads that were sent before it.
+/// A write waits this long, or for one read's time, for reads that were sent before it.
 const CLEARING: Duration = Duration::from_millis(10);
+/// A slot is three calls in turn, which may each sleep on a lock. If five nodes read its name once in the
+/// time of this many reads, it is still free for most of the time.
+const READS_IN_A_SLOW_WRITE: u32 = 16;
+/// The writer's own node reads it sooner, or proofs would be stale during most writes.
+const READS_BETWEEN_OWN_LOOKS: u32 = 4;
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+const TIMES_KEPT: usize = 5;
 
 #[derive(Default)]
 pub struct RightOfWay {
-    /// The slots that are being written, and from when each may be read all the same.
-    writes: watch::Sender<BTreeMap<u64, Instant>>,
+    /// The slots that are being written.
+    writes: watch::Sender<BTreeMap<u64, Write>>,
     /// How many are under way of each slot, or under `None` of any.
     reads: watch::Sender<BTreeMap<Option<u64>, usize>>,
+    /// Newest first. There are none unless the anchor locks names.
+    read_times: Mutex<VecDeque<Duration>>,
+}
+
+struct Write {
+    /// From when its slot may be read all the same.
+    overdue: Instant,
+    /// Between two such reads.
+    gap: Duration,
+    holders: usize,
 }
 
 pub struct Writing<'a> {
@@ -33,16 +52,46 @@ pub struct Reading<'a> {
 }
 
 impl RightOfWay {
+    pub fn note_read(&self, took: Duration) {
+        let mut times = self.read_times.lock();
+        times.push_front(took);
+        times.truncate(TIMES_KEPT);
+    }
+
+    /// Zero unless the anchor locks names.
+    pub fn usual_read(&self) -> Duration {
+        let mut times = Vec::from(self.read_times.lock().clone());
+        times.sort_unstable();
+        times.get(times.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// How long to leave a write alone, which is `least` unless the anchor is slow.
+    pub fn time_for_a_write(&self, least: Duration) -> Duration {
+        (self.usual_read() * READS_IN_A_SLOW_WRITE).clamp(least, LONGEST_WAIT)
+    }
+
+    /// Some node is about to write the slot.
+    pub fn expect(&self, slot: u64) -> Writing<'_> {
+        self.hold(slot, self.time_for_a_write(WRITE_IS_OVERDUE))
+    }
+
+    fn hold(&self, slot: u64, gap: Duration) -> Writing<'_> {
+        self.writes.send_modify(|writes| {
+            let holders = writes.get(&slot).map_or(1, |write| write.holders + 1);
+            writes.insert(slot, Write { overdue: Instant::now() + gap, gap, holders });
+        });
+        Writing { way: self, slot }
+    }
+
     /// `clears` has it wait a moment for the reads that are under way.
     pub async fn write(&self, slot: u64, clears: bool) -> Writing<'_> {
-        let overdue = Instant::now() + WRITE_IS_OVERDUE;
-        self.writes.send_modify(|writes| _ = writes.insert(slot, overdue));
-        let writing = Writing { way: self, slot };
+        let gap = WRITE_IS_OVERDUE.max(self.usual_read() * READS_BETWEEN_OWN_LOOKS);
+        let writing = self.hold(slot, gap);
         if clears {
             let mut reads = self.reads.subscribe();
             let clear =
                 reads.wait_for(|it| !it.contains_key(&None) && !it.contains_key(&Some(slot)));
-            drop(timeout(CLEARING, clear).await);
+            drop(timeout(CLEARING.max(self.usual_read()), clear).await);
         }
         writing
     }
@@ -58,15 +107,16 @@ impl RightOfWay {
     pub fn try_intruding(&self, slot: u64) -> Option<Reading<'_>> {
         let now = Instant::now();
         let is_let_in = self.writes.send_if_modified(|writes| {
-            let overdue = writes.get_mut(&slot).filter(|overdue| **overdue <= now);
-            overdue.map(|overdue| *overdue = now + WRITE_IS_OVERDUE).is_some()
+            let late = writes.get_mut(&slot).filter(|write| write.overdue <= now);
+            late.map(|write| write.overdue = now + write.gap).is_some()
         });
         is_let_in.then(|| self.begin_reading(Some(slot)))
     }
 
     /// For a read of all the slots around the end.
     pub async fn read_between_writes(&self) -> Reading<'_> {
-        drop(timeout(WRITE_IS_OVERDUE, self.writes.subscribe().wait_for(BTreeMap::is_empty)).await);
+        let patience = self.time_for_a_write(WRITE_IS_OVERDUE);
+        drop(timeout(patience, self.writes.subscribe().wait_for(BTreeMap::is_empty)).await);
         self.begin_reading(None)
     }
 
@@ -84,7 +134,10 @@ impl RightOfWay {
 
 impl Drop for Writing<'_> {
     fn drop(&mut self) {
-        self.way.writes.send_modify(|writes| _ = writes.remove(&self.slot));
+        self.way.writes.send_modify(|writes| {
+            writes.entry(self.slot).and_modify(|write| write.holders -= 1);
+            writes.retain(|_, write| write.holders > 0);
+        });
     }
 }
 

@@ -118,3 +118,24 @@ async fn questions_back_off_from_a_store_that_refuses_them() {
     let busy = requests_a_second(&cluster).await;
     assert!(busy <= idle + MOST_READS_A_SECOND / 4, "{busy}, and {idle} when idle");
 }
+
+/// Once a write took over 150 ms, every node read its slot several times a second, and after 500 ms they all
+/// wrote it too. Where each call held the name's lock for 70 ms, the name was then hardly ever free.
+#[tokio::test(start_paused = true)]
+async fn questions_and_followers_leave_a_slow_minio_time_for_its_writes() {
+    let slow = Faults {
+        delay: Duration::from_millis(70),
+        jitter: Duration::from_millis(40),
+        create_delay: Duration::from_millis(150),
+        wants_syncs: true,
+        ..minio_of_four()
+    };
+    let mut cluster = started(slow).await;
+    sleep(Duration::from_secs(20)).await;
+    let _crowd = Crowd::at(&cluster, &Vec::from_iter(cluster.nodes()), Lookers::All);
+    let began = Instant::now();
+    timeout(Duration::from_secs(120), cluster.trade(20)).await.expect("roots go on");
+    // The calls alone take 420 ms, and a write may sleep twice.
+    let each = began.elapsed() / 20;
+    assert!(each < Duration::from_millis(420) + 2 * LOCK_RETRY, "{each:?}");
+}

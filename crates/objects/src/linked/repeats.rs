@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep};
 use crate::error::StoreError;
 
 const MOST_REPEATS: u32 = 5;
+/// By now the first has as a rule woken, and more copies would only keep each other from the lock.
+const LAST_REPEAT_BY: Duration = Duration::from_millis(300);
 const TIMES_KEPT: usize = 15;
 const LEAST_GAP: Duration = Duration::from_millis(5);
 /// Until one has been answered.
@@ -43,7 +45,8 @@ impl Repeats {
         }
         let gap = self.gap();
         let request = &request;
-        let copies = (0..=MOST_REPEATS).map(|repeat| {
+        let repeats = (0..=MOST_REPEATS).take_while(|&repeat| gap * repeat <= LAST_REPEAT_BY);
+        let copies = repeats.map(|repeat| {
             Box::pin(async move {
                 if repeat > 0 {
                     sleep(gap * repeat).await;

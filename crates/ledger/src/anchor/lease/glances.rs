@@ -36,11 +36,11 @@ pub enum Share {
 }
 
 impl Share {
-    /// The least time for each read.
-    fn gap(self) -> Duration {
+    /// The least time for each read. Many at once would make a slow MinIO slower, and outlast the start of a write.
+    fn gap(self, usual_read: Duration) -> Duration {
         match self {
-            Self::Leader => LEADERS_GAP,
-            Self::OneOf { others } => OTHERS_GAP * others.max(1) as u32,
+            Self::Leader => LEADERS_GAP.max(usual_read / 2),
+            Self::OneOf { others } => OTHERS_GAP.max(usual_read * 2) * others.max(1) as u32,
         }
     }
 }
@@ -99,7 +99,7 @@ impl Glances {
         let mut own = first;
         loop {
             let begin = async {
-                self.begin(own, share.gap()).await;
+                self.begin(own, share.gap(self.anchor.way.usual_read())).await;
                 sleep(REPEAT_AFTER).await;
             };
             let serves = |it: &Option<Glance>| it.as_ref().is_some_and(|it| it.number >= first);
