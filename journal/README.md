@@ -162,6 +162,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Every planted bug, after the round of fixes](runs/planted-bugs.md)
 - [Torture](torture.md)
 - [The check from outside](outside-check.md)
+- [What is promised, and how each promise is checked](promises.md)
 - [One checker](one-checker.md)
 - [What the checks excused](strict-checks.md)
 - [Testing against the release](released-programs.md)
@@ -186,6 +187,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Twelve runs with mixed faults](runs/mixed-faults.md)
 - [Seven more runs with faults](runs/seven-more-fault-runs.md)
 - [The final check](runs/final-check.md)
+- [0.4.0, checked from outside](runs/outside-check-0-4-0.md)
 - [At full size, with the store](runs/full-size.md)
 - [A lost site at full size](runs/sites-at-full-size.md)
 - [The cliffs' scripts at 0.4.0](runs/cliffs-at-0-4-0.md)
