@@ -162,12 +162,17 @@ impl<R: Record> Buckets<R> {
         }
     }
 
-    /// For the first filling, in path order: adds an entry to the last bucket or begins the next.
+    /// For the first filling, in path order: adds an entry that is in no bucket yet.
     #[inline]
-    pub fn append(&mut self, tree: &Tree, cell: u32, entry: Entry) -> Option<()> {
-        let count = Some(tree.head(cell).bucket().len() + 1).filter(|&it| it <= MOST_ENTRIES)?;
+    pub fn append(&mut self, entry: Entry) {
         let place = self.extend(1);
         self.put(place, entry);
+    }
+
+    /// Gives the last `more` of those to a cell, whose bucket is the last or is empty.
+    #[inline]
+    pub fn assign_last(&mut self, tree: &Tree, cell: u32, more: usize) -> Option<()> {
+        let count = Some(tree.head(cell).bucket().len() + more).filter(|&it| it <= MOST_ENTRIES)?;
         tree.set_head(cell, Head::of_bucket(self.used - count, count));
         Some(())
     }

@@ -64,7 +64,9 @@ impl<R: Hashable> Held<R> {
         };
         let mut rising = Rising::within(grid.slice);
         let mut cells = Vec::new();
-        let mut last: Option<(u32, u32, Digest, (Path, R))> = None;
+        // The cell and key of the entry before, and the last entry of the stretch before.
+        let mut name: Option<(u32, u32)> = None;
+        let mut last = None;
         stored.read(|entries| {
             if rising.check(&entries.paths).is_err() || entries.records.iter().any(R::is_delete) {
                 return Err(stored.piece.damage(0..0, "a record is out of place").into());
@@ -72,23 +74,30 @@ impl<R: Hashable> Held<R> {
             inspect(&entries.records);
             let value_hashes = R::value_hashes(lanes, &entries.records, assets)?;
             let leaves = lanes.leaves(&entries.paths, &value_hashes);
-            for ((path, record), leaf) in entries.paths.iter().zip(&entries.records).zip(leaves) {
-                let cell = grid.cell_of(path);
-                let entry = held.entry(path, record, leaf);
-                held.buckets.append(&held.tree, cell, entry).ok_or(Error::Crowded)?;
-                match last.replace((cell, entry.key, leaf, (*path, *record))) {
-                    Some((before, key, twin, whole)) if (before, key) == (cell, entry.key) => {
-                        held.learn([(twin, whole), (leaf, (*path, *record))])?;
+            let fact = |at: usize| (leaves[at], (entries.paths[at], entries.records[at]));
+            let mut at = 0;
+            while let Some(first) = entries.paths.get(at) {
+                let cell = grid.cell_of(first);
+                cells.extend(name.map(|(before, _)| before).filter(|&before| before != cell));
+                let start = at;
+                while let Some(path) = entries.paths.get(at).filter(|it| grid.cell_of(it) == cell) {
+                    let entry = held.entry(path, &entries.records[at], leaves[at]);
+                    held.buckets.append(entry);
+                    if name.replace((cell, entry.key)) == Some((cell, entry.key)) {
+                        held.learn(
+                            at.checked_sub(1).map(fact).or(last).into_iter().chain([fact(at)]),
+                        )?;
                     }
-                    Some((before, ..)) if before != cell => cells.push(before),
-                    _ => {}
+                    at += 1;
                 }
+                held.buckets.assign_last(&held.tree, cell, at - start).ok_or(Error::Crowded)?;
             }
+            last = at.checked_sub(1).map(fact).or(last);
             held.rehash(&cells, &mut Prefetcher::default())?;
             cells.clear();
             Ok(ControlFlow::Continue(()))
         })?;
-        cells.extend(last.map(|(cell, ..)| cell));
+        cells.extend(name.map(|(cell, _)| cell));
         held.rehash(&cells, &mut Prefetcher::default())?;
         Ok(held)
     }
