@@ -90,6 +90,24 @@ A start keeps 3.8 cores busy throughout. The same code took 2.3 and 2.8 µs on t
 
 A late round had five merges, and took half of the cores for four seconds. It now comes at half the excess, and the logs get seven eighths of their room. Neither has been timed.
 
+## Where a start's time goes
+
+[Later starts](where-the-time-goes-9cda93d5.md#b-faults-in-turn) hashed for 46 and 49 s on four cores, which is 610 to 650 ns an entry. An entry needs 2.44 nodes, and in the open form two blocks more.
+These are ns an entry, for one slice of 4.7 million with no log and its file in memory, on a busy Xeon.
+
+| | Blind | Open |
+|---|--:|--:|
+| With AVX-512: its SHA-256 alone, and the whole | 90 of 250 | 135 of 320 |
+| With SHA-NI, as the full-size machines hash | 210 of 350 | 330 of 470 |
+| Filling buckets | 37 | 37 |
+| The kernel: clearing pages, and copying the file | 40 | 35 |
+| Planning the buckets' hashes | 19 | 22 |
+
+Setting each cell's head once, and copying an entry only if it has a twin, took the filling to about 20. That is 5 or 6% with AVX-512, by its share of a profile, and too little to see on a clock here. Nothing else is over 3%.
+
+**So 30 s is still missed.** With SHA-NI this machine would take 26 and 35 s, of which SHA-256 is 16 and 25, before any log or catching up. The full-size machines were 1.3 to 1.9 times slower than that. They had logs to merge, disks to read and shared hosts, and no profile was taken there.
+Inner nodes are 59% of the blind form's hashing and 42% of the open's. Only saved hashes would spare those, and they need a new file.
+
 ## What stands in the way
 
 A blind change takes 3.2 µs of the engine's time on the busy Xeon, and an open one 3.5. Half is the hashing of about 33 nodes, which follows from buckets of 18, which follow from 16 GiB.

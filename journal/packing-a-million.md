@@ -75,7 +75,37 @@ A keeper node's word that it has read a share back is believed, as a ledger node
 **At 600,000 changes a second, two keeper nodes ended 407 s behind** after ten minutes. Each used under half a core and read 45 to 50 MB/s from an idle MinIO, which is about what two connections carry.
 Their links carried 150 in bursts, and they were never idle. So I take the [gentle](pacing.md) window for the cause, though its size was not recorded: it shrinks to two where most reads take over 60 ms and a few take very little.
 It is there for the anchor's sake, so with the anchor in etcd a keeper node now reads briskly, which allows about twice that. On a simulated store with answers of 1 to 301 ms, tiny layers took 116 s for 167, and with 5 to 105 ms, 43 for 48.
-**That has not been run on a real store, and may not be enough.** The window should perhaps hold a large read against other large ones, as it does writes.
+
+## Why keepers seemed to fall behind
+
+[The next flood](where-the-time-goes-9cda93d5.md#c-floods) ended "550 s behind", with keepers on a seventh of a core. Two things were wrong.
+
+**The figure does not say which chore it was of.** `machine show` kept only the last line of `keeper_behind_seconds`, and a process writes its chores in an order of its own. The gauge also counts the time that a block is in the making.
+By the loads' lengths, batch 2,048 was stored 550 to 600 s before that reading. So it was most likely the first medium block, which has 1,024 s. Nothing shows whether it would have ended in time.
+`show` now gives each chore, with `keeper_parts_total` and `keeper_read_window`.
+
+**The store's servers do more work than the keeper.** A MinIO with erasure codes gathers whole stripes of 1 MiB from its peers, however little is asked, and each keeper reads through one server.
+A part of a medium block took 96 reads: a manifest, some hundred bytes of index and 1.3 MB from each of 32 small blocks. A part of a small one took 64, of 780 KB.
+Up to eight neighbouring parts, which is half of those in hand, now read their sources together. If that finds damage, each reads its own as before.
+
+These are `pack_rate ARGUMENTS 3 35 BUCKET`, on a MinIO of eight servers that share four cores, with a keeper node on two more. The *front* is the server that the keeper asks. Each row packs 32 million changes, and the objects had the same bytes.
+
+| Block | Build | Reads | The front's CPU, s | All eight's | GB moved | Millions a second |
+|---|---|--:|--:|--:|--:|--:|
+| Small, `64 64` | Before | 2,325 | 26.0 | 46.1 | 11.0 | 0.82 |
+| | Read together | 533 | 17.7 | 27.4 | 9.3 | 0.84 |
+| | And a window of at least 16 | 533 | 15.6 | 25.4 | 9.3 | 0.72 |
+| Medium, `2 2048` | Before | 3,281 | 15.6 | 26.0 | 5.5 | 1.06; 0.75 |
+| | Read together | 593 | 8.5 | 13.8 | 3.9 | 0.70 |
+| | And a window of at least 16 | 593 | 7.9 | 12.8 | 3.8 | 0.71 |
+
+A medium block's CPU and bytes count from its first written part, so they leave out up to half of its reads. 9.3 GB is the floor for a small block, whose 4.3 GB each cross twice or more.
+**No gain in rate is shown.** Other work kept the load at 150 to 550 on these 32 cores, and two slices are read back over two connections. The window did not collapse here: it averaged 13 to 18 reads under way before the change.
+It does on a simulated store with answers of 1 to 301 ms, where a brisk one ended at 9. So with the anchor in etcd, only failures now bring it under 16. Tiny layers there took 110.5 s for 111.1.
+
+**Where requests cost the store nothing, it is 6 to 15% slower.** A ledger node with the store in memory, `64 64 3 35`, packed 1.29, 2.01 and 1.79 million a second, beside the old build's 1.52, 2.14 and 2.05. With `30 20` they made 1.17 and 1.19. Probably one thread now checks four parts' sources.
+
+**What stands in the way of a million a second is the front servers.** By these figures they need about a core between them before any tunnel, and send about 250 MB/s. Two servers of 2 cores have little to spare, so use four keepers, each with a server of its own.
 
 ## Shorter spans
 

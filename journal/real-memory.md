@@ -50,6 +50,38 @@ It was behind in both runs above, and made 650,000 to 750,000 a second at full s
 It now takes buckets of 4.5 where large batches are allowed, and one level less of old hashes. An old proof takes from the tree every cell that has not changed since, which is 70% on average.
 By arithmetic a change needs about 45 blocks for 76, an old proof 2,900 for 4,000, and the cycle falls to 60 million changes. **Neither was timed.**
 
+## A proof server's memory
+
+[With those changes](where-the-time-goes-9cda93d5.md#c-floods) a proof server was level for 100 s, until its cycle fell to 30 million changes. That is 500 bytes written for each. These are MiB of 31,400, by the code but for the old hashes.
+
+| Owner | Before | Now |
+|---|--:|--:|
+| Segments, in the page cache | 14,300 | 14,300 |
+| Left to the kernel: 3/32 | 2,950 | 2,950 |
+| The tree and its index, with buckets of 4.5 | 5,120 | 5,120 |
+| The changes of 117 batches of 500,000 | 3,570 | 3,570 |
+| Their old hashes, down to 12 levels | 2,050 | 1,250 |
+| The rest, by subtraction: staged batches, deltas, compactions, connections and the allocator's reserve | 2,200 | 2,200 |
+| Changes that wait for compaction | 1,200 | 2,000 |
+| So the cycle, in millions of changes. The plan is 60 | 30 | 50 |
+
+A batch this large changes nearly every node of those 12 levels, and levels 9 to 11 are 44% of them. They are now left out as a *gap*, and a proof hashes them again from 16 nodes of level 12.
+The old hashes were counted on one slice of 4.7 million entries, times 64. It had buckets of 9, and ran three times on each build in turn, on a busy Xeon.
+
+| µs for a proof and its check | Newest root | 2 back | 50 back | 99 back |
+|---|---|---|---|---|
+| Before | 10; 15; 20 | 38; 55; 65 | 201; 277; 276 | 304; 364; 352 |
+| With the gap | 14; 14; 14 | 59; 57; 56 | 209; 251; 219 | 332; 347; 266 |
+
+So its cost is lost in the noise. **It has not run at full size, and a cycle of 50 million may not be enough.** Key ranges halve all but the rest.
+
+| Not chosen | MiB | Why not |
+|---|--:|---|
+| Buckets of 9 | 2,560 | The cores gave way, as above. |
+| Old hashes down to 11 levels, with no gap | 1,050 | Every proof but of the newest root would hash twice as much. |
+| Cutting down staged batches' old hashes | Up to 900 | Each of up to eight holds 140 MiB while a sync is slow. Undoing and the saver read them whole, and nothing shows that so many were staged. |
+| Half of the spare roots | 320 | They are for requests that were made just in time. `spare_roots` sets them. |
+
 ## Restarts
 
 - **A proof server replays its own `last-batches`,** which in a flood go back to its oldest segment if the disk has room. In the runs above its restore took 10.1 s for 14.3. It was level only after the load, in both, since it was too slow anyway.
