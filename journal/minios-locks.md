@@ -66,8 +66,37 @@ A repeated create can meet its own first copy, and be told first that the slot i
 On [separate machines](runs/minio-of-four-on-machines.md), the leader handed over five times with no fault. It does so when a peer gets a slot first, after 500 ms. One sleep on a lock was enough for that, and a new leader is no better off.
 That fits the refused writes of that run, which would be the peers' tries. Its logs are gone, so this is by reading, and was not reproduced. It now takes two such slots in a row.
 
+## A slow MinIO
+
+[The endurance run](endurance.md) began with a second ledger, whose anchor was in its MinIO of four. **Its roots fell behind at once, and were 46 s late after 85 s.** With no proofs they still were.
+That MinIO was slow: hosts took half of two of its machines, a bare create took 50 to 220 ms, and a read 20 to 180. A slot should so have taken about 450 ms. It took 1 to 5 s.
+
+MinIO's own trace showed why. Every wait in the ledger was a fixed time, chosen for calls of 10 ms.
+
+- After 150 ms, each node read the slot that was being written, about ten times a second. Each read held the name's lock for 70 ms, so it was hardly ever free.
+- After 500 ms the followers joined in. Each read 16 slots ahead, in 48 requests, and then created and tagged the slot too.
+- Each of those calls was sent up to six times, and the copies that were given up stayed on the server for up to 9 s. One slot met 11 creates and over 30 tags.
+
+Each row is 40 s of 5,000 changes every 500 ms and 5,000 proofs a second, with three ledger nodes. The changed builds were barely optimised. One MinIO machine was replaced after the first two rows, which had 50 s.
+
+| Build, in order | Root, p50 / p99 ms | Late, of 80 | Calls to the anchor | Stale proofs, of 200,000 |
+|---|--:|--:|--:|--:|
+| `ebda8326` | 21,004 / 27,165 | All 100 | 5,684 | 2,617 |
+| Followers wait longer, and read less ahead | 35,717 / 46,105 | All 100 | 4,409 | 3,782 |
+| And every reader waits for 16 reads' time | 1,704 / 6,758 | 61 | 3,429 | 81,201 |
+| `ebda8326` | 1,203 / 5,734 | 73 | 4,475 | 0 |
+| **As chosen** | **538 / 2,324** | 46 | 2,430 | 727 |
+| `ebda8326` | 2,908 / 8,057 | 78 | 4,215 | 0 |
+| **As chosen** | **386 / 5,243** | 27 | 2,248 | 5,500, and 100 failed |
+| `ebda8326` | 2,292 / 11,133 | 73 | 4,239 | 6,147 |
+
+My first guess, that the followers' writes were the cause, was wrong by itself: the readers were. Holding all readers back alike then made two proofs in five stale.
+So each node now times its reads of a MinIO. Followers give way from when a slot is due, and for 16 reads' time. The writer's own node looks after four, and begins a look at most twice in one read's time. Only a writer repeats a call, and not after 300 ms.
+Where a read takes under 10 ms the old times still apply. Other anchors are as they were.
+
+**That halves the calls and ends the storm, but such a MinIO still makes roots late.** A slot is three calls in turn, and a tag still sleeps on its own lock. When one machine's calls took 1 to 2 s, no ledger node could sync the last slot, and none started until it was replaced. On machines like these, keep the anchor in etcd.
+
 ## What was left
 
-- **Reads of a slot that is being written slowly still come every 150 ms.** Backing off further would pass a proof server's 500 ms, so that a hung write made proofs stale. A write that meets one now loses a repeat's gap, and not a sleep.
+- **Reads of a slot that is being written slowly still come every 150 ms,** or every four reads' time. Backing off further would pass a proof server's 500 ms, so that a hung write made proofs stale. A write that meets one now loses a repeat's gap, and not a sleep.
 - Three calls in turn remain, so a MinIO's root is about twice its bare create at best. etcd takes one.
-- None of this was run on separate machines, where a tag may meet itself more often.
