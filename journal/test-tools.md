@@ -32,6 +32,7 @@ two commands used as a stand-in for no disk at all. They now use `NoDisk`, and t
 In a release build of `ebda8326`, `nm` finds no symbol of a crate under `testing/`, or of the failing disk, in `rootbook`. They are out of the program, but not out of its build.
 `cargo build` and `cargo install` still compile six of those crates (`load`, `torture`, `conformance`, `checker`, `model` and `workload`), and `conformance` turns on `rootbook-io`'s feature `in-memory` for both programs.
 Only a package of its own would end that, at the price in the table: the README's one command would install no `demo`. Two switches for tests stay in the program too, `ROOTBOOK_SHORT_WINDOWS` and `ROOTBOOK_SPANS`.
+The second is four rising powers of two, which give the batches in a small block, in a medium block, between snapshots and in a large block. The default is `64,2048,32768,131072`. Set it only for a new ledger that you will throw away, and in every process that reads its store.
 
 ## One library for the open bugs
 
