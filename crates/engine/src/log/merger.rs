@@ -244,7 +244,7 @@ fn free_bytes<R>(logs: &[Log<R>]) -> u64 {
 
 /// A disk with little room still takes one at a time.
 fn merges_that_fit<R: Hashable>(logs: &[Log<R>]) -> usize {
-    let largest = logs.iter().map(|log| log.sizes().segment_bytes).max().unwrap_or(0);
+    let largest = logs.iter().map(|log| log.sizes().next_segment_bytes).max().unwrap_or(0);
     (free_bytes(logs).saturating_sub(largest / 2) / largest.max(1)).max(1) as usize
 }
 
@@ -257,7 +257,7 @@ fn due_for_merging<R: Hashable>(logs: &[Log<R>]) -> (Vec<usize>, bool) {
     let all = || sized.iter().map(|(_, sizes)| sizes);
     let segments: u64 = all().map(|sizes| sizes.segment_bytes).sum();
     let logged: u64 = all().map(|sizes| sizes.logged_bytes).sum();
-    let largest = all().map(|sizes| sizes.segment_bytes).max().unwrap_or(0);
+    let largest = all().map(|sizes| sizes.next_segment_bytes).max().unwrap_or(0);
     // The rest of what the logs could have takes the batches that come during a round.
     let room = free_bytes(logs).saturating_add(logged).saturating_sub(SPARE_SEGMENTS * largest);
     let room = room / 8 * 7;

@@ -70,6 +70,7 @@ struct Writing {
 #[derive(Clone, Copy)]
 struct Sizes {
     segment_bytes: u64,
+    next_segment_bytes: u64,
     logged_bytes: u64,
     /// Of the runs in memory that may be written.
     due_bytes: u64,
@@ -79,6 +80,12 @@ struct Sizes {
 impl<R: Hashable> State<R> {
     fn oldest_retained(&self) -> BatchNumber {
         self.newest.saturating_sub(self.written.store.settings.retained_versions.max(1) as u64 - 1)
+    }
+
+    /// The room to keep for a merge. A slice that is growing needs far more than its segment has.
+    fn next_segment_bytes(&self) -> u64 {
+        let entries = self.waiting.back().map_or(self.written.count(), |run| run.head.entries);
+        self.written.piece.file_bytes().max(entries * R::BYTES as u64)
     }
 
     /// The waiting runs that may be written, up to batch `limit`.
@@ -134,6 +141,7 @@ impl<R: Hashable> Log<R> {
         let bytes = |run: &Run| HEAD_BYTES as u64 + run.head.record_bytes::<R>();
         Sizes {
             segment_bytes: state.written.piece.file_bytes(),
+            next_segment_bytes: state.next_segment_bytes(),
             logged_bytes: state.written.end.offset - PREAMBLE.len() as u64,
             due_bytes: state.due(BatchNumber::MAX).map(bytes).sum(),
             runs: state.written.runs.len() as u64,
@@ -153,8 +161,9 @@ impl<R: Hashable> Log<R> {
     fn append_with(&self, writing: &mut Writing, limit: BatchNumber) -> io::Result<u64> {
         let (mut due, file, start, segment_bytes) = {
             let state = self.0.state.lock();
-            let Stored { file, end, piece, .. } = &state.written;
-            (Vec::from_iter(state.due(limit).cloned()), file.clone(), *end, piece.file_bytes())
+            let Stored { file, end, .. } = &state.written;
+            let due = Vec::from_iter(state.due(limit).cloned());
+            (due, file.clone(), *end, state.next_segment_bytes())
         };
         let Some(last) = due.last().map(|run| run.head.batch) else { return Ok(0) };
         due.retain(|run| run.head.count > 0 || run.head.batch == last);

@@ -535,6 +535,22 @@ fn batches_that_outrun_the_merges_on_a_small_disk_wait_for_them_and_nothing_fail
 }
 
 #[test]
+fn the_log_of_a_growing_slice_leaves_room_for_its_merge() {
+    let rng = &mut rng(5);
+    let keys = keys(rng, 4000);
+    let mut pair = Pair::new((32, FULL), updates::<BlindRecord>(rng, &keys, 400, 0.0));
+    pair.disk.set_capacity(Some(5 * 64 * keys.len() as u64));
+    for _ in 0..30 {
+        pair.stage(updates(rng, &keys, 1000, 0.0));
+        pair.publish();
+        Merger::relieve(&[pair.log()]);
+    }
+    assert!(pair.log().written_batch() < pair.published, "the log has used up its room");
+    pair.step().unwrap();
+    assert_eq!(pair.log().written_batch(), pair.published);
+}
+
+#[test]
 fn a_log_is_not_relieved_past_the_round_that_has_yet_to_merge_it() {
     for steps in 1..5 {
         let mut flood = Flood::new(None, 0);
