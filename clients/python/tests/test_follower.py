@@ -476,6 +476,22 @@ def test_after_a_restart_a_fork_that_is_still_short_halts_it(cluster: Cluster) -
         assert cluster.await_halt() == "fork"
 
 
+def test_after_a_restart_a_longer_fork_halts_it_though_its_pieces_are_out_of_reach(
+    cluster: Cluster,
+) -> None:
+    cluster.grow(2)
+    with cluster.auditing():
+        cluster.await_cosignature(2)
+    del cluster.ledger.batches[1:]
+    for amount in (75, 76, 77, 78):
+        cluster.ledger.publish({39: amount})
+    for relay in cluster.relays:
+        relay.piece_batches = [4 for _ in SLICES]
+        relay.stored_batches = []
+    with cluster.auditing():
+        assert cluster.await_halt() == "fork"
+
+
 def test_a_full_disk_does_not_hide_a_halt(cluster: Cluster) -> None:
     with cluster.auditing() as store:
         cluster.await_cosignature(0)

@@ -401,6 +401,24 @@ for (const isRestarted of [false, true]) {
   });
 }
 
+test("after a restart a longer fork halts it, though its pieces are out of reach", async (t) => {
+  const { ledger, first, second, start, stop } = await setUp(t);
+  ledger.publish([[1, 2]]);
+  start();
+  await until(() => cosigned(first, 1n));
+  await stop();
+  const other = new ModelLedger(2, 60);
+  for (const amount of [7, 8, 9]) other.publish([[1, amount]]);
+  for (const relay of [first, second]) {
+    relay.ledger = other;
+    relay.pieces = other.pieces();
+    relay.stored = new Map();
+  }
+  start();
+  await until(() => first.evidence);
+  assert.deepEqual(verdictAt(first), { fault: "fork" });
+});
+
 test("a restart that skips nothing keeps its since", async (t) => {
   const { ledger, first, second, start, stop } = await setUp(t);
   for (const amount of [2, 3]) ledger.publish([[1, amount]]);

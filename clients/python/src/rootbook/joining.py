@@ -1,13 +1,14 @@
 """Starting an auditor from a relay's snapshot pieces (spec sections 4 and 5)."""
 
 from collections.abc import Callable
+from contextlib import suppress
 
 from .assets import assets_of
 from .auditor import Auditor
 from .chain import Chain, check_link, halt
-from .errors import require
+from .errors import Refused, require
 from .evidence import Fault
-from .feed import Relay
+from .feed import FeedError, Relay
 from .headers import SignedHeader
 from .keyring import Keyring
 from .published import PublishedBatch
@@ -64,7 +65,13 @@ def join(
         owed = owed_from(slices, head.batch)
         wanted = range(0 if owed is None else owed + 1)
     for number in slices:
-        piece = _fetch_piece(relay, is_open, number, wanted)
+        try:
+            piece = _fetch_piece(relay, is_open, number, wanted)
+        except FeedError:
+            # A ledger that has forked halts at this auditor's report, and then gives no pieces.
+            if remembered is not None:
+                _halt_if_forked(relay, chain, remembered)
+            raise
         require(piece.number == number, "the piece is of another slice")
         require(
             no_later_than is None or piece.batch <= no_later_than,
@@ -96,6 +103,12 @@ def _fetch_piece(relay: Relay, is_open: bool, number: int, wanted: range) -> Sli
         return offered
     stored = Slice.decode(relay.stored_piece(form, number, wanted[-1]), is_open)
     return stored if wanted.start <= stored.batch < offered.batch else offered
+
+
+def _halt_if_forked(relay: Relay, chain: Chain, remembered: SignedHeader) -> None:
+    with suppress(FeedError, Refused):
+        theirs = relay.get(f"/v1/headers?from={remembered.batch}&count=1")
+        chain.observe(decode(SignedHeader.read, theirs))
 
 
 def _fetch_batch(

@@ -75,13 +75,32 @@ export class Join {
 
     if (!saved) this.owed = owed ?? (await this.findOwed(key));
     const pieces: Published[] = [];
-    while (pieces.length < newest.rows.length)
-      pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
+    try {
+      while (pieces.length < newest.rows.length)
+        pieces.push(await this.fromAnyRelay((relay) => this.fetchPiece(relay, pieces.length)));
+    } catch (error) {
+      // A ledger that has forked halts at this auditor's report, and then gives no pieces.
+      if (saved && error instanceof FeedError)
+        for (const relay of this.relays) await this.haltIfForked(relay, saved, newest.header);
+      throw error;
+    }
     const auditor = new Auditor(this.keyring, this.form, this.trees, pieces, HEADERS_KEPT);
     auditor.observe(newest.header);
     auditor.resume(this.store.headers, this.store.stretches.at(-1));
     if (saved) await this.bridge(saved, auditor);
     return auditor;
+  }
+
+  private async haltIfForked(relay: Relay, saved: SignedHeader, head: SignedHeader): Promise<void> {
+    try {
+      const theirs = decode(await relay.get(`/v1/headers?from=${saved.batch}&count=1`, this.signal), readSignedHeader);
+      if (theirs.batch !== saved.batch || equal(theirs.hash, saved.hash)) return;
+      this.keyring.checkHeader(theirs);
+      this.keyring.refuseAThiefs(saved, theirs, head);
+      throw haltFor("fork", saved.batch, [saved.bytes, theirs.bytes]);
+    } catch (error) {
+      if (!(error instanceof FeedError || error instanceof Refusal)) throw error;
+    }
   }
 
   private async findOwed(key: Uint8Array): Promise<bigint | null> {
