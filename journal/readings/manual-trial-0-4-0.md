@@ -1,7 +1,7 @@
 # A trial of the rewritten manual
 
 A model that had read none of the source followed the README, Start, the four guides and the runbook's main paths, with a release build of `ebda8326`.
-One ledger had the defaults of Start. The other had five ledger nodes on loopback addresses, its store in MinIO and its anchor in etcd, and was fed by a spool and from Tansu 0.6.0.
+Two ledgers had the defaults of Start. A third had five ledger nodes on loopback addresses, its store in MinIO and its anchor in etcd, and was fed by a spool and from Tansu 0.6.0.
 No root, proof, statement or total was wrong. The ledgers had one to three entries, so this says nothing about size.
 
 ## What was run
@@ -11,11 +11,11 @@ No root, proof, statement or total was wrong. The ledgers had one to three entri
 | README and Start | `demo`, which took 29 s on four busy cores, and every later command, with `--base-port` added to `init` |
 | The exchange | `submit`, `stream`, the spool with a rejected file, `kafka` with a bad event, limits, flows, `approve`, links and their expiry, statements, the desk and `reconcile` |
 | The auditor | Joining with files and with a token, watching a peer, `compare`, totals and reserves, the past with and without `--offline`, signing a statement, and `explain` on the fixtures' evidence |
-| The user | `prove` from a link, and `verify` with a file and with a folder |
-| The operator | Backups, the drill, retention, pins, adding a ledger node by token and removing one, every change of keys, two signers, sites and `max-rows` |
-| The runbook | `monitor`, `trace`, `check`, `move`, a cold start, a lost majority, every ledger node lost, and a lost etcd |
+| The user | The page's first check in Chromium, `prove` from a link, and `verify` with a file and with a folder |
+| The operator | Backups, the drill, retention, pins, adding a ledger node by token and removing one, every change of keys, two signers, sites, `max-rows`, a keeper, key ranges and moving the store |
+| The runbook | `monitor`, `trace`, `check`, the commands for a leaked auditor's, desk's or signing key, `move`, a cold start, a lost majority, every ledger node lost, and a lost etcd |
 
-These were not run: `cargo install`, `scripts/test`, the package and systemd, the page in a browser, an HSM, keepers, key ranges, moving the store, a leaked key, a live halt, and the upgrade.
+These were not run: `cargo install`, `scripts/test`, the package and systemd, the page's buttons, an HSM, `dismiss`, a refill of the store, a live halt, and the upgrade.
 
 ## Faults of the manual
 
@@ -35,6 +35,7 @@ Each is mended.
 | Exchange | `kafka` refuses to start at offset 0 on a ledger that has batches from elsewhere, and it saves empty batches. `-c issuer` named a folder that no step had made. |
 | Operator | The link for the store's variables led to a section that has none. `x1,x2` in `--hosts`, `KEY` and the command that takes `--require` had to be guessed. |
 | Operator | `certificates retire` shut out a running connector whose folder had not been copied, and the guide gave no warning. |
+| Operator and runbook | After a move of the store, a keeper stayed `stale` until it was restarted, which no step asked for. |
 | Runbook | `restore --no-data` leaves a `data/` for each ledger node in `c`, and no step removed it. |
 | Reference | A file that cannot be read exits 2 only if its id may be saved. For a new id it exits 1. |
 
@@ -44,6 +45,7 @@ None loses data or gives a wrong answer.
 
 - While `c` has such a leftover `data/`, `anchor found` writes each ledger node's `node.toml`, but lists only the relays and proof servers as needing a copy. That the `data/` is the cause is a guess.
 - A running `spool follow` was given a new `exchange/` 2 s before `certificates retire`. Its next batch took 10 s, and it printed `no ledger node leads` though one did. In two other tries, the batch was not saved after 3 s, and was saved within 25 s.
+- The last line of `anchor found` names the relays and proof servers to restart, and leaves out the keepers. `status` then says what to do.
 - `status | head` prints `error: cannot write the result: Broken pipe`.
 
 ## Files as spreadsheets save them
