@@ -2,6 +2,51 @@
 
 These are the lists as they were published. [`bugs/`](bugs/) has each bug, and the changelog has today's upgrade steps.
 
+## How 0.4.0 was checked
+
+A model ran all of this on one busy machine, at load averages of 60 to 550, so the times say little.
+
+### Upgrades
+
+`scripts/upgrade_drill.py` takes the changelog's steps. Its cluster has three ledger nodes, two relays, two proof servers and three auditors, with 200,000 entries, a pin and a backup. At least 150 batches of 1,000 changes come before the upgrade, and as many after.
+The old `submit` goes on throughout, and the old auditors are never restarted. Then:
+
+- All three auditors cosign, and nine receipts from before and after verify with the old program and the new.
+- Batches 0, 10 and 100 are proved, and every entry agrees with the script's own books.
+- The old backup verifies, and `restore --drill` reaches the newest root, with and without a new backup.
+- The auditors still cosign after a change of the signing key, one of the exchange's certificate, and a restore of every ledger node.
+
+These are the runs to a release build of `ae31a8f3`. The same ten had passed with one of `ebda8326`.
+
+| From | On one machine, with a folder | With copied folders and MinIO | `restore` with a folder asks for `--absent` for the old auditors |
+|---|---|---|---|
+| `6940935` | Passed; batches stopped for 10 s | Passed; 25 s | Yes |
+| `dcf91ee` | Passed; 4 s | Passed; 14 s | Yes |
+| `2124f31e` | Passed; 5 s | Passed; 14 s | Yes |
+| `19374bec` | Passed, one node at a time | Passed | Yes |
+| `76499c28` | Passed, one node at a time | Passed | No |
+
+They found no fault in the program. That `--absent` was missing from the steps, and failed the drill's first try at a restore. In one other run MinIO itself did not start.
+The drill does not cover systemd, etcd, a spool, split nodes, the PostgreSQL recipe, auditors in Python or TypeScript, or the full size.
+
+### Installing
+
+| From | Built | The README's steps | `demo` |
+|---|---|---|---|
+| The Debian package, with `dpkg -i`, and purged afterwards. `packaging/test deb` passed too. | Around that build of `ae31a8f3` | Passed | Passed on 4 cores: no late root, and 60,000 proofs |
+| A git URL, with `cargo install --locked --git file://…` | `a15874f8`, at level 1 and with no LTO to spare the machine, in 36 CPU minutes | Passed | Passed on 4 cores, but with 7 of 30 roots late, and 18,642 of 60,000 requests unanswered |
+
+A third `demo`, of `ebda8326`, sized itself to all 32 cores while the load was near 300. It exited 1, with 2 batches unpublished and 7 roots not cosigned. No answer was wrong in any of the three.
+The machine had no running systemd, so the units were not started. The OCI image was not built.
+
+Each client was installed outside the checkout, passed a receipt of 0.4.0, and refused one with another balance:
+
+| Client | Version | From |
+|---|---|---|
+| Python | 1.1.0, since it was published as 1.0.0 | Its wheel, in a new environment |
+| TypeScript | 0.4.0 | What `npm pack` made |
+| Java | 0.4.0 | The jar of `mvn install`, offline and with Debian's plugins. Maven's own registry was not tried. |
+
 ## 76499c28
 
 ### Fixed
