@@ -38,7 +38,7 @@ One run, at `054798c`: 7,200 batches and 72,000,000 proofs, none wrong, stale, r
 | A proof, at 10,000 a second on each server | p99 5 | 5.3 / 22 / 271 | no | 5: two round trips, one of them for freshness |
 | The new auditor, blind | 10 minutes, no late root | Restored in 5.3 minutes, and level in 9.2. No root was late. | yes | |
 
-![Roots, cosignatures and proofs over the hour](../docs/images/latency.svg)
+![Roots, cosignatures and proofs over the hour](images/hour.svg)
 
 For 42 minutes roots took 42 / 60 / 84. Then the leader's hashing slowed by 5 to 10 ms while its followers' did not. The cause is not known.
 
