@@ -1,4 +1,4 @@
-"""plot.py RESULTS LOAD IMAGE: draws a long run's times, memory and disks. Needs matplotlib.
+"""long_run.py RESULTS LOAD IMAGE: draws a long run's times, memory and disks. Needs matplotlib.
 
 RESULTS has what `machine pack` left, in any folders, and LOAD is the name that the load was given.
 """
