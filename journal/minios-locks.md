@@ -92,6 +92,8 @@ Each row is 40 s of 5,000 changes every 500 ms and 5,000 proofs a second, with t
 
 My first guess, that the followers' writes were the cause, was wrong by itself: the readers were. Holding all readers back alike then made two proofs in five stale.
 So each node now times its reads of a MinIO. Followers give way from when a slot is due, and for 16 reads' time. The writer's own node looks after four, and begins a look at most twice in one read's time. Only a writer repeats a call, and not after 300 ms.
+A reviewer then found two costs. With every call at 150 ms, 15% of proofs were stale, against 1 to 2% before. And after a slow spell, 17% stayed stale for 13 s.
+So the writer's node now looks within 250 ms whatever a read takes, and one quick read ends a slow spell. The table is from before that.
 Where a read takes under 10 ms the old times still apply. Other anchors are as they were.
 
 **That halves the calls and ends the storm, but such a MinIO still makes roots late.** A slot is three calls in turn, and a tag still sleeps on its own lock. When one machine's calls took 1 to 2 s, no ledger node could sync the last slot, and none started until it was replaced. On machines like these, keep the anchor in etcd.

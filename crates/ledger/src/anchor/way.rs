@@ -20,6 +20,8 @@ const CLEARING: Duration = Duration::from_millis(10);
 const READS_IN_A_SLOW_WRITE: u32 = 16;
 /// The writer's own node reads it sooner, or proofs would be stale during most writes.
 const READS_BETWEEN_OWN_LOOKS: u32 = 4;
+/// This and a read must fit a proof server's round of 500 ms.
+const OWN_LOOK_WITHIN: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 const TIMES_KEPT: usize = 5;
 
@@ -58,11 +60,12 @@ impl RightOfWay {
         times.truncate(TIMES_KEPT);
     }
 
-    /// Zero unless the anchor locks names.
+    /// Zero unless the anchor locks names. It takes several slow reads to raise it, and one quick one to lower it.
     pub fn usual_read(&self) -> Duration {
         let mut times = Vec::from(self.read_times.lock().clone());
+        let Some(&newest) = times.first() else { return Duration::ZERO };
         times.sort_unstable();
-        times.get(times.len() / 2).copied().unwrap_or_default()
+        newest.min(times[times.len() / 2])
     }
 
     /// How long to leave a write alone, which is `least` unless the anchor is slow.
@@ -85,7 +88,8 @@ impl RightOfWay {
 
     /// `clears` has it wait a moment for the reads that are under way.
     pub async fn write(&self, slot: u64, clears: bool) -> Writing<'_> {
-        let gap = WRITE_IS_OVERDUE.max(self.usual_read() * READS_BETWEEN_OWN_LOOKS);
+        let gap =
+            (self.usual_read() * READS_BETWEEN_OWN_LOOKS).clamp(WRITE_IS_OVERDUE, OWN_LOOK_WITHIN);
         let writing = self.hold(slot, gap);
         if clears {
             let mut reads = self.reads.subscribe();

@@ -139,3 +139,19 @@ async fn questions_and_followers_leave_a_slow_minio_time_for_its_writes() {
     let each = began.elapsed() / 20;
     assert!(each < Duration::from_millis(420) + 2 * LOCK_RETRY, "{each:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn questions_are_answered_at_once_when_a_slow_minio_is_well_again() {
+    let cluster = started(Faults { delay: Duration::from_millis(1200), ..minio_of_four() }).await;
+    sleep(Duration::from_secs(40)).await;
+    cluster.store.set_store_faults(minio_of_four());
+    let question = ask(&cluster, cluster.leader().await, Lookers::Leader);
+    for _ in 0..3 {
+        question().await;
+    }
+    let began = Instant::now();
+    for _ in 0..10 {
+        question().await.unwrap();
+    }
+    assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
+}

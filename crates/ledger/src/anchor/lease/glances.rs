@@ -17,6 +17,7 @@ use crate::anchor::KnownAnchor;
 use crate::rules::slot::Slot;
 
 const LEADERS_GAP: Duration = Duration::from_millis(7);
+const LEADERS_LONGEST_GAP: Duration = Duration::from_millis(50);
 const OTHERS_GAP: Duration = Duration::from_millis(30);
 /// A store that queues its requests then has few of these ahead of a write.
 const AT_ONCE: usize = 4;
@@ -39,7 +40,7 @@ impl Share {
     /// The least time for each read. Many at once would make a slow MinIO slower, and outlast the start of a write.
     fn gap(self, usual_read: Duration) -> Duration {
         match self {
-            Self::Leader => LEADERS_GAP.max(usual_read / 2),
+            Self::Leader => (usual_read / 2).clamp(LEADERS_GAP, LEADERS_LONGEST_GAP),
             Self::OneOf { others } => OTHERS_GAP.max(usual_read * 2) * others.max(1) as u32,
         }
     }
