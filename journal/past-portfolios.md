@@ -32,9 +32,10 @@ These are six runs each of a release build, in two turns, on a machine whose loa
 | Batch 900 | One | 3.6, 3.2, 3.1, 3.3, 2.8, 2.7 | 25 | 384 to 457 MB | 1.3 to 1.6 |
 | | All four | 2.5, 2.1, 1.9, 2.2, 1.4, 1.3 | 16 | 376 to 445 MB | 1.3 to 1.7 |
 
-Through one server, batch 900 takes just what its link needs. Through four, the threads of low priority were short of cores, so that is not the best that they can do.
+**A second run of the script, beside other builds, was slower and showed little gain.** Batch 900 took 4.3, 3.5, 3.4, 3.9, 3.1 and 3.2 s through one server, and 4.2, 2.9, 3.8, 3.2, 2.2 and 1.5 through four. Batch 100 took 1.4 to 3.2 and 1.7 to 3.1.
+Through one, batch 900 never beat the 2.6 s that its link needs, and through four it did in 8 runs of 12. I take the rest for threads of low priority that were short of cores. No quiet machine was to be had.
 
-The processor is not the limit. A cell takes 40 ms, and 55 with 15 blocks. SHA-256 is a third of that, receiving a sixth, and no other function over 7%.
+On idle cores the processor should not be the limit. A cell takes 40 ms, and 55 with 15 blocks. SHA-256 is a third of that, receiving a sixth, and no other function over 7%.
 Nor is pacing: the link was full, and `past.entries_per_s` lets 15 million entries through at once, where a portfolio has 14.7.
 
 ## The floor of this format
@@ -55,7 +56,7 @@ All are by arithmetic, from [the store's sizes](runs/store.md#a-day-of-one-slice
 
 | Option | Gain | Verdict |
 |---|---|---|
-| **A name for all of MinIO's servers** | A third at batch 900, as measured. By arithmetic 5 s in place of 26, on idle cores | Taken. It is set-up alone, and `bench/machines` has `STORE_NAME` for it |
+| **A name for all of MinIO's servers** | At batch 900, a third of the median in one run and a seventh in the other. By arithmetic 5 s in place of 26, on idle cores | Taken. It is set-up alone, and `bench/machines` has `STORE_NAME` for it |
 | One request for the cells that share a MiB | By arithmetic, 1.7 GB into the server in place of 3.1, but 1.1 GB to the proof server in place of 0.7 | Not built. Only small blocks are so dense, and they serve only the last 17 minutes. With that name, or on a bucket that reads only what is asked, it would lose |
 | Hashing each snapshot entry's path once, not twice | About a twentieth of the CPU | Not built, since the link is the limit |
 | More threads or cells at once | None while the link is full | They would take from the newest proofs |
