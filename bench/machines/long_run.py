@@ -7,7 +7,7 @@ import json
 import sys
 import tarfile
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from statistics import median
 
@@ -26,7 +26,7 @@ ROLES = ("ledger", "prover", "relay", "auditor", "store", "users")
 
 def rows_of(packed: Path, name: str) -> Rows:
     with tarfile.open(packed) as archive:
-        lines = archive.extractfile(f"./{name}") or []
+        lines: Iterable[bytes] = archive.extractfile(f"./{name}") or ()
         return [json.loads(line) for line in lines if line.endswith(b"\n")]
 
 
