@@ -8,6 +8,6 @@
 
 **Fix:** The file `owner` holds the key. An auditor refuses a folder that has headers and names another.
 
-**Test:** `clients/python/tests/test_follower.py`, `test_a_folder_that_another_key_has_audited_in_is_refused`; `clients/typescript/tests/service.test.ts`, "refuses a folder that another key has audited in".
+**Test:** `clients/python/tests/test_follower_*.py`, `test_a_folder_that_another_key_has_audited_in_is_refused`; `clients/typescript/tests/service-*.test.ts`, "refuses a folder that another key has audited in".
 
 **Cost:** A new key needs an empty folder. A folder that only an earlier release has run names nobody, so the first key to start on it owns it.

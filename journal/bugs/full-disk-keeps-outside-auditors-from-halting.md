@@ -8,4 +8,4 @@
 
 **Fix:** They halt in memory, report and post, and go on trying to write.
 
-**Test:** `clients/python/tests/test_follower.py`, `test_a_full_disk_does_not_hide_a_halt`; `clients/typescript/tests/service.test.ts`, "a full disk does not hide a halt".
+**Test:** `clients/python/tests/test_follower_*.py`, `test_a_full_disk_does_not_hide_a_halt`; `clients/typescript/tests/service-*.test.ts`, "a full disk does not hide a halt".

@@ -8,6 +8,6 @@
 
 **Fix.** Both ask the same before they join from a relay or follow its stream, while a stolen key is trusted for a batch after their last.
 
-**Test.** `test_it_takes_no_batch_from_a_relay_whose_newest_is_under_a_stolen_key` in `clients/python/tests/test_follower.py`, and its twin in `clients/typescript/tests/service.test.ts`.
+**Test.** `test_it_takes_no_batch_from_a_relay_whose_newest_is_under_a_stolen_key` in `clients/python/tests/test_follower_*.py`, and its twin in `clients/typescript/tests/service-*.test.ts`.
 
 **Cost.** Two more calls each time, until the auditor is past that key, and [at every join](restarted-outside-auditors-join-a-thiefs-pieces.md). They now share [the wait on an idle ledger](stolen-key-on-an-idle-ledger-deadlocks.md).

@@ -13,5 +13,5 @@ The call may be silent for 60 s, since the relay works the piece out first.
 **Cost.** Such a slice is downloaded twice. An auditor that the ledger's pieces have passed cosigns nothing while the store gives no piece, and nothing new until it has replayed what it missed. Its operator can start it on an empty folder.
 Behind a server that ignores `near`, it still skips.
 
-**Test.** `clients/python/tests/test_follower.py`: `test_a_restart_skips_no_kept_batch_even_while_the_store_is_silent` and `test_it_skips_only_the_batches_that_are_gone`.
-`clients/typescript/tests/service.test.ts`: "a restart waits for a silent store, and then skips …".
+**Test.** `clients/python/tests/test_follower_*.py`: `test_a_restart_skips_no_kept_batch_even_while_the_store_is_silent` and `test_it_skips_only_the_batches_that_are_gone`.
+`clients/typescript/tests/service-*.test.ts`: "a restart waits for a silent store, and then skips …".

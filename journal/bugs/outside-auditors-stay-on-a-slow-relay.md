@@ -8,6 +8,6 @@
 
 **Fix:** They leave a relay after waiting five seconds on it for a batch that another had already. Time spent in replay does not count.
 
-**Test:** `clients/python/tests/test_follower.py`, `test_it_leaves_a_relay_that_is_slow_but_never_silent`; `clients/typescript/tests/service.test.ts`, "leaves a relay that is slow but never silent".
+**Test:** `clients/python/tests/test_follower_*.py`, `test_it_leaves_a_relay_that_is_slow_but_never_silent`; `clients/typescript/tests/service-*.test.ts`, "leaves a relay that is slow but never silent".
 
 **Cost:** An auditor whose own link is too slow changes relays every five seconds. It leaves only between batches, so that it still gets on.

@@ -13,6 +13,6 @@ clients/typescript/src/auditor/join.ts (`if (!saved) return offered`).
 
 **Fix** Both ask the store for pieces at [the batch that they owe](emptied-successor-skips-kept-batches.md), as the Rust one does.
 
-**Test** The tests of a late successor in `clients/python/tests/test_follower.py` and `clients/typescript/tests/service.test.ts`.
+**Test** The tests of a late successor in `clients/python/tests/test_follower_*.py` and `clients/typescript/tests/service-*.test.ts`.
 
 **Cost** A late successor cannot join while the store is away.

@@ -8,6 +8,6 @@
 
 **Fix** A call that fails on a kept connection before any answer is made again on a new one. The spec states the limit.
 
-**Test** `clients/python/tests/test_follower.py`, `test_it_joins_although_each_kept_connection_is_closed`, and `clients/typescript/tests/relay.test.ts`.
+**Test** `clients/python/tests/test_follower_*.py`, `test_it_joins_although_each_kept_connection_is_closed`, and `clients/typescript/tests/relay.test.ts`.
 
 **Cost** None that is known. A relay that really fails during a join still costs all its pieces.

@@ -8,4 +8,4 @@
 
 **Fix:** It fetches a relay's handovers when that relay's head has a new key.
 
-**Test:** `clients/python/tests/test_follower.py`, `test_it_leaves_a_cut_off_relay_though_the_key_has_changed`.
+**Test:** `clients/python/tests/test_follower_*.py`, `test_it_leaves_a_cut_off_relay_though_the_key_has_changed`.

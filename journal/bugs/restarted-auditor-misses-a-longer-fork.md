@@ -8,4 +8,4 @@
 
 **Fix** When a piece cannot be had, it compares the relay's header of its own last batch. Comparing at every join was tried first. That works too, but costs a request, and hides the check of the links from its tests.
 
-**Tests** `clients/typescript/tests/service.test.ts`: "after a restart a longer fork halts it, though its pieces are out of reach", and its twin in `clients/python/tests/test_follower.py`.
+**Tests** `clients/typescript/tests/service-halting.test.ts`: "after a restart a longer fork halts it, though its pieces are out of reach", and its twin in `clients/python/tests/test_follower_halting.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** If no piece is later than the stored stretch, and the form and range are the same, its `since` is kept.
 
-**Test:** `clients/python/tests/test_follower.py`, `test_a_restart_that_skips_nothing_keeps_its_since`; `clients/typescript/tests/service.test.ts`, "a restart that skips nothing keeps its since".
+**Test:** `clients/python/tests/test_follower_*.py`, `test_a_restart_that_skips_nothing_keeps_its_since`; `clients/typescript/tests/service-*.test.ts`, "a restart that skips nothing keeps its since".

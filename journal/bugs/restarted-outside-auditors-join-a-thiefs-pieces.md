@@ -8,6 +8,6 @@
 
 **Fix.** A join makes the check whenever a stolen key is trusted for any batch. So no header of a misled relay enters the TypeScript join's cache either. The Rust auditor goes by each header's signer, and passed the same script.
 
-**Test.** `test_after_a_restart_it_takes_no_piece_from_a_misled_relay` in `clients/python/tests/test_follower.py`, and its twin in `clients/typescript/tests/service.test.ts`.
+**Test.** `test_after_a_restart_it_takes_no_piece_from_a_misled_relay` in `clients/python/tests/test_follower_*.py`, and its twin in `clients/typescript/tests/service-*.test.ts`.
 
 **Cost.** While the trust file lists a stolen key, two more calls for each join in Python, and for each piece in TypeScript.

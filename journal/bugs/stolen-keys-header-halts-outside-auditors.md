@@ -8,6 +8,6 @@
 
 **Fix** Once they have seen a header under a key in use, they refuse a second header where stolen keys signed both.
 
-**Test** `clients/python/tests/test_follower.py`, `test_a_second_header_under_a_retired_key_halts_it_unless_the_key_was_stolen`, and `clients/typescript/tests/service.test.ts`, "a second header under a stolen key is passed over".
+**Test** `clients/python/tests/test_follower_*.py`, `test_a_second_header_under_a_retired_key_halts_it_unless_the_key_was_stolen`, and `clients/typescript/tests/service-*.test.ts`, "a second header under a stolen key is passed over".
 
 **Cost** One that followed the thief, and replays older batches after a restart, may keep refusing the true header in place of halting. It cosigns nothing then.

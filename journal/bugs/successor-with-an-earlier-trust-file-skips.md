@@ -14,6 +14,6 @@ Once anything is accepted it never goes back, even after a restart.
 
 **Fix** In all three languages, an empty auditor waits while its trust file lists other auditors and not its key, and says so.
 
-**Test** The tests of successors in `crates/follower/tests/auditor/skipping.rs` get their file late. So does the one in `clients/typescript/tests/service.test.ts`.
+**Test** The tests of successors in `crates/follower/tests/auditor/skipping.rs` get their file late. So does the one in `clients/typescript/tests/service-*.test.ts`.
 
 **Cost** An auditor that is given a trust file of other auditors alone no longer joins.

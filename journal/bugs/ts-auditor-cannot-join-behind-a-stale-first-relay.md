@@ -8,6 +8,6 @@
 
 **Fix.** It takes up the handovers of the relay that gives a piece's header. The Python auditor joins from one relay at a time, and the Rust one asks the source of any header that it cannot check.
 
-**Test.** "joins from its second relay while the first is cut off from before a change of key" in `clients/typescript/tests/service.test.ts`.
+**Test.** "joins from its second relay while the first is cut off from before a change of key" in `clients/typescript/tests/service-*.test.ts`.
 
 **Cost.** One more call for each batch that a piece is at.

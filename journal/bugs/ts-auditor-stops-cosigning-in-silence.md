@@ -8,6 +8,6 @@
 
 **Fix** A failed post of a report, cosignatures or evidence is logged, once for as long as the reason stays the same.
 
-**Test** `clients/typescript/tests/service.test.ts`, "says once why it cannot post".
+**Test** `clients/typescript/tests/service-*.test.ts`, "says once why it cannot post".
 
 **Cost** A few more lines in the log when a relay goes down.

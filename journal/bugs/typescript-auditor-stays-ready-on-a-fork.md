@@ -8,4 +8,4 @@
 
 **Fix:** It compares the newest batch that both have.
 
-**Test:** `clients/typescript/tests/service.test.ts`, "a fork that is still short halts it".
+**Test:** `clients/typescript/tests/service-*.test.ts`, "a fork that is still short halts it".

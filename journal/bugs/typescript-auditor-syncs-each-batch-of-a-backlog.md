@@ -10,6 +10,6 @@
 
 **Failed attempts** Saving only the last header of each group. `a fork that is still short halts it after a restart` then failed with slow syncs, so every header is kept.
 
-**Test** `on a slow disk a backlog shares its saves, and no cosignature leaves before its own` in `clients/typescript/tests/service.test.ts`.
+**Test** `on a slow disk a backlog shares its saves, and no cosignature leaves before its own` in `clients/typescript/tests/service-*.test.ts`.
 
 **Cost** On such a disk a cosignature may wait for as long as one save takes. If a fork is noticed in that time, the waiting ones are never sent.

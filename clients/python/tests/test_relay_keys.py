@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+from model_cluster import eventually
 from real_cluster import Cluster, init, rootbook
-from test_follower import eventually
 
 from rootbook.exchange.folder import Folder
 from rootbook.relay_keys import RelayKeys
