@@ -1,0 +1,103 @@
+//! Bad events, repeated ids and topics that have changed.
+
+use rootbook_kafka::cutting::{Cutter, Settings, Skips, Stop};
+
+use crate::events::{event, partition};
+use crate::world::{World, advised, run_until_stopped};
+
+#[test]
+fn a_bad_event_stops_it_once_all_before_it_are_saved_and_can_be_skipped() {
+    let deposit = |id: &str| (0, event(id, &[("kim", 1)]));
+    let too_large = event("large", &[("kim", 1); 10]);
+    for (bad, cause) in [("{", "not JSON"), (&too_large, "11 rows")] {
+        let events = [deposit("before"), (0, bad.to_owned()), deposit("after")];
+        let mut world = World::new(0, vec![vec![], partition(events)], 10);
+        let mut it = world.start().unwrap();
+        world.batch(&mut it).unwrap();
+        let stop = world.batch(&mut it).unwrap_err().to_string();
+        assert!(stop.starts_with("partition 1, offset 1: ") && stop.contains(cause), "{stop}");
+        assert_eq!(world.applied(), ["before"]);
+
+        world.settings.skipped = advised(&stop);
+        let mut it = world.start().unwrap();
+        world.batch(&mut it).unwrap();
+        assert_eq!(world.applied(), ["after", "before"]);
+        world.check_remaking();
+    }
+}
+
+/// The flag stayed on the command line while the topic was made anew, and an event was dropped.
+#[test]
+fn a_skip_that_has_outlived_its_topic_leaves_out_nothing() {
+    let topic = |events: [(&str, &str, i128); 3]| {
+        vec![partition(events.map(|(id, account, amount)| (0, event(id, &[(account, amount)]))))]
+    };
+    let mut old = World::new(0, topic([("a", "kim", -1), ("b", "kim", -1), ("c", "max", 1)]), 100);
+    let first = run_until_stopped(&mut old);
+    old.settings.skipped = advised(&first);
+    let second = run_until_stopped(&mut old);
+    let flag = [first, second]
+        .map(|stop| stop.split([' ', '`']).find(|it| it.contains('@')).unwrap().to_owned());
+    assert!(flag[0].starts_with("0:0@") && flag[1].starts_with("0:1@"), "{flag:?}");
+
+    let events = [("debit", "lee", -2), ("deposit", "kim", 5), ("credit", "lee", 2)];
+    let mut world = World::new(0, topic(events), 100);
+    world.settings.skipped = flag.join(",").parse().unwrap();
+    world.ends = vec![2];
+    for _restart in 0..2 {
+        let mut it = world.start().unwrap();
+        (0..3).for_each(|_| world.batch(&mut it).unwrap());
+        assert_eq!(world.applied(), ["deposit"]);
+    }
+    world.ends = vec![3];
+    let mut it = world.start().unwrap();
+    world.batch(&mut it).unwrap();
+    assert_eq!(world.applied(), ["credit", "debit", "deposit"]);
+    world.check_remaking();
+}
+
+#[test]
+fn an_id_is_known_for_just_its_window_whether_or_not_the_connector_is_new() {
+    for (others, times) in [(4, 1), (5, 2)] {
+        for is_new in [false, true] {
+            let ids = ["x".to_owned()].into_iter().chain((0..others).map(|n| n.to_string()));
+            let first = partition(ids.map(|id| (0, event(&id, &[]))));
+            let mut world = World::new(0, vec![first, partition([(1, event("x", &[]))])], 100);
+            world.settings.remembered = 5;
+            world.ends[1] = 0;
+            let mut it = world.start().unwrap();
+            world.batch(&mut it).unwrap();
+            world.ends[1] = 1;
+            let mut it = if is_new { world.start().unwrap() } else { it };
+            world.batch(&mut it).unwrap();
+            assert_eq!(world.applied().iter().filter(|id| **id == "x").count(), times);
+        }
+    }
+}
+
+#[test]
+fn a_topic_that_has_lost_or_replaced_events_stops_it() {
+    let events = |name: &str| partition((0..5).map(|n| (0, event(&format!("{name}{n}"), &[]))));
+    let mut world = World::new(0, vec![events("old")], 100);
+    world.ends = vec![3];
+    let mut it = world.start().unwrap();
+    world.batch(&mut it).unwrap();
+    let begin = |skipped: &Skips, first, end| {
+        let settings = Settings { skipped: skipped.clone(), ..world.settings.clone() };
+        Cutter::new(settings, world.ledger.last_cut()).begin(0, first, end)
+    };
+    let none = &Skips::default();
+    assert_eq!(begin(none, 3, 5), Ok(3));
+    let one_lost = &advised(&begin(none, 4, 5).unwrap_err().to_string());
+    assert_eq!(begin(one_lost, 4, 5), Ok(4));
+    let stop = begin(one_lost, 5, 5).unwrap_err().to_string();
+    assert!(stop.contains("lost offsets 3 to 4"), "{stop}");
+    assert_eq!(begin(&advised(&stop), 5, 5), Ok(5));
+    assert!(begin(&"0:3-4@0".parse().unwrap(), 5, 5).is_err());
+    assert_eq!(begin(none, 0, 2), Err(Stop::Rewritten { partition: 0, to: 3 }));
+
+    world.topic = vec![events("new")];
+    world.ends = vec![5];
+    let mut it = world.start().unwrap();
+    assert_eq!(world.batch(&mut it), Err(Stop::Rewritten { partition: 0, to: 3 }));
+}
