@@ -184,13 +184,35 @@ fn a_ledger_node_that_was_added_since_the_snapshot_halts_the_old_ones_or_gives_t
     put_back_all_but_an_added_ledger_node(false);
 }
 
-/// If all of them wait, the command that they advise must bring the saved batch back.
+/// Whether they wait or halt, the manual's steps must bring the saved batch back.
 #[test]
 fn with_the_store_put_back_too_its_log_may_leave_them_waiting_for_an_anchor() {
     put_back_all_but_an_added_ledger_node(true);
 }
 
-fn put_back_all_but_an_added_ledger_node(is_store_old: bool) {
+#[test]
+fn old_nodes_that_recover_before_they_hear_the_added_one_halt_and_can_be_restored() {
+    let (site, old, holder) = with_an_added_ledger_node(true);
+    site.stop("ledger-4", Signal::TERM);
+    start(&site, &old);
+    // They may halt at once, if the added node has put its batch back in the store.
+    let has_recovered = |node: &Value| node["state"] == "ready" || node["state"] == "halted";
+    eventually("most have recovered", || are_most_old_nodes(&site, has_recovered));
+    site.start("ledger-4");
+    eventually("most have halted", || are_most_old_nodes(&site, |node| node["state"] == "halted"));
+    bring_the_saved_batch_back(&site, &holder["root"]);
+}
+
+fn are_most_old_nodes(site: &Site, holds: impl Fn(&Value) -> bool) -> bool {
+    site.status().iter().filter(|node| is_old(node) && holds(node)).count() > LEDGERS.len() / 2
+}
+
+fn is_old(node: &Value) -> bool {
+    LEDGERS.iter().any(|name| node["name"] == *name)
+}
+
+/// Gives the nodes that were put back, which are stopped, and the status of the added one.
+fn with_an_added_ledger_node(is_store_old: bool) -> (Site, Vec<&'static str>, Value) {
     let site = Site::running(SMALL);
     let old = [&LEDGERS[..], &SERVERS, &["auditor-1"]].concat();
     put_back(&site, &old, || {
@@ -205,12 +227,16 @@ fn put_back_all_but_an_added_ledger_node(is_store_old: bool) {
     let holder = site.status().into_iter().find(|node| node["name"] == "ledger-4").unwrap();
     assert_eq!(holder["batch"], site.saved());
     fs::remove_file(site.shell.path("c/exchange/seen")).unwrap();
+    (site, old, holder)
+}
+
+fn put_back_all_but_an_added_ledger_node(is_store_old: bool) {
+    let (site, old, holder) = with_an_added_ledger_node(is_store_old);
     start(&site, &old);
     let lacks_slots = |node: &Value| {
         node["state"] != "ready" && node["detail"].to_string().contains("lacks slot")
     };
     eventually("most old nodes have halted, or the rest hold the saved batch or wait", || {
-        let is_old = |node: &Value| LEDGERS.iter().any(|name| node["name"] == *name);
         let mut rest = site.status();
         rest.retain(|node| is_old(node) && node["state"] != "halted");
         let is_level = |node: &Value| node["state"] == "ready" && node["root"] == holder["root"];
@@ -224,21 +250,37 @@ fn put_back_all_but_an_added_ledger_node(is_store_old: bool) {
     let is_next = || answer.json(0)["batch"] == site.saved() + 1;
     assert!(answer.code == Some(2) || is_next(), "{}", answer.stdout);
 
-    let mut nodes = site.status();
-    nodes.retain(|node| node["role"] == "ledger");
-    if nodes.iter().all(|node| node["state"] != "halted" && lacks_slots(node)) {
-        let detail = nodes[3]["detail"].as_str().unwrap();
-        let advice = detail.split_once("`rootbook ").unwrap().1.split('`').next().unwrap();
-        let names = [&LEDGERS[..], &["ledger-4"]].concat();
-        names.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
-        site.shell.run(&format!("{advice} -c c")).succeeds();
-        start(&site, &names);
-        let is_back =
-            |node: &Value| node["state"] == "ready" && node["batch"].as_u64() >= Some(site.saved());
-        until_every_ledger_node(&site, "has the saved batch", is_back);
-        let outcome = site.shell.run(&format!("outcome -c c --id {} --json", site.saved()));
-        assert_eq!(outcome.json(0)["root"], holder["root"]);
+    if is_store_old {
+        bring_the_saved_batch_back(&site, &holder["root"]);
     }
+}
+
+/// Restores the ledger if a node has halted, and otherwise founds the anchor that they ask for.
+fn bring_the_saved_batch_back(site: &Site, root: &Value) {
+    let advice_in = |words: &str| {
+        let flags = words.split_once("`rootbook anchor found")?.1.split_once('`')?.0;
+        Some(format!("anchor found{flags} -c c"))
+    };
+    let has_halted = |name| site.shell.path(&format!("c/{name}/data/contradiction")).exists();
+    let is_back =
+        |node: &Value| node["state"] == "ready" && node["batch"].as_u64() >= Some(site.saved());
+    let mut advice = None;
+    eventually("a node has halted, or the added one is ready or says what to run", || {
+        let added = site.status().into_iter().find(|node| node["name"] == "ledger-4").unwrap();
+        advice = added["detail"].as_str().and_then(advice_in);
+        advice.is_some() || is_back(&added) || LEDGERS.into_iter().any(has_halted)
+    });
+    let names = [&LEDGERS[..], &["ledger-4"]].concat();
+    names.iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    if LEDGERS.into_iter().any(has_halted) {
+        site.shell.run("restore -c c").succeeds();
+    } else if let Some(advice) = advice {
+        site.shell.run(&advice).succeeds();
+    }
+    start(site, &names);
+    until_every_ledger_node(site, "has the saved batch", is_back);
+    let outcome = site.shell.run(&format!("outcome -c c --id {} --json", site.saved()));
+    assert_eq!(outcome.json(0)["root"], *root);
 }
 
 #[test]
