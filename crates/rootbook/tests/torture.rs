@@ -57,11 +57,11 @@ impl Whole {
     }
 
     /// Has `outcome` give this reason for a submit that was never answered.
-    fn reject_when_asked(&mut self, reason: Reason) {
+    fn reject_when_asked(&mut self, reason: Reason) -> &mut Question {
         let submit = self.reject(reason);
         let answer = std::mem::replace(&mut submit.answer, Answer::Unknown);
         let Submit { call, id, span, .. } = *submit;
-        self.events.questions.push(Question { call: 0, id, about: Some(call), span, answer });
+        self.events.questions.push_mut(Question { call: 0, id, about: Some(call), span, answer })
     }
 
     /// The first fresh answer at the newest root.
@@ -184,10 +184,14 @@ const FALSIFICATIONS: &[(Rule, Falsify)] = &[
         let (kind, nodes) = ("full-disk".into(), vec!["prover-1".into()]);
         record.events.faults = vec![Fault { kind, nodes, span }];
     }),
-    (FalseReason, |record| record.reject_when_asked(reason("disk_full"))),
+    (FalseReason, |record| _ = record.reject_when_asked(reason("disk_full"))),
     (FalseReason, |record| {
-        record.reject_when_asked(Reason { row: Some(0), ..reason("overdraft") })
+        record.reject_when_asked(Reason { row: Some(0), ..reason("overdraft") });
     }),
+    (FalseReason, |record| {
+        record.reject_when_asked(Reason { row: Some(0), ..reason("overdraft") }).about = None
+    }),
+    (FalseReason, |record| record.reject_when_asked(reason("too_much_in")).about = None),
     (SecondHeader, |record| record.fork(None)),
     (SecondHeader, |record| {
         record.events.disk_losses.push(0);

@@ -8,7 +8,7 @@ use rootbook_workload::Books;
 use crate::chain::Chain;
 use crate::findings::{Findings, Rule};
 use crate::model::{Model, Writes};
-use crate::record::{Answer, Fault, Question, Record, Span, Submit, Time, Way};
+use crate::record::{Answer, Fault, Question, Reason, Record, Span, Submit, Time, Way};
 use crate::spec::Header;
 
 /// How long a leader goes by what a silent peer's clock last showed.
@@ -79,8 +79,7 @@ pub fn run<'a>(record: &'a Record, chain: &Chain, findings: &mut Findings) -> Re
     record.submits.iter().for_each(|it| by_id.entry(it.id).or_default().submits.push(it));
     record.questions.iter().for_each(|it| by_id.entry(it.id).or_default().questions.push(it));
     let mut to_try: HashMap<Option<u64>, Vec<&Submit>> = HashMap::new();
-    let goes_by_books =
-        |answer: &Answer| answer.has_code("overdraft") || answer.has_code("too_much_in");
+    let goes_by_books = |answer: &Answer| answer.reason().is_some_and(Reason::goes_by_books);
     for calls in by_id.values().filter(|it| it.answers().any(|it| goes_by_books(it.1))) {
         calls.submits.iter().for_each(|it| to_try.entry(it.after).or_default().push(it));
     }

@@ -214,6 +214,13 @@ pub struct Reason {
     pub most: Option<String>,
 }
 
+impl Reason {
+    /// Whether it is true or false by what a submit's rows would do to the books.
+    pub(crate) fn goes_by_books(&self) -> bool {
+        matches!(self.code.as_str(), "overdraft" | "too_much_in")
+    }
+}
+
 /// A change of the limits, one at a time. A span that never ends was not confirmed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Limit {

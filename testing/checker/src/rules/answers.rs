@@ -140,12 +140,14 @@ impl Id<'_> {
     /// `outcome` is asked about an id, so its reason may be that of an earlier submit.
     fn check_question(&self, question: &Question, reason: &Reason) -> Result<()> {
         ensure!(reason.code != "disk_full", "no log holds that reason");
-        let Some(about) = question.about else { return self.check_plausible(reason) };
+        if question.about.is_none() && !reason.goes_by_books() {
+            return self.check_plausible(reason);
+        }
         let explains = |it: &&Submit| match &it.answer {
             Answer::Rejected(told) if told == reason => true,
             // The log never says `disk_full`, so it may hold a reason whose answer was lost.
             answer
-                if it.call == about
+                if question.about.is_none_or(|about| about == it.call)
                     || *answer == Answer::Unknown
                     || answer.has_code("disk_full") =>
             {
@@ -154,7 +156,10 @@ impl Id<'_> {
             }
             _ => false,
         };
-        let mut so_far = self.calls.submits.iter().filter(|submit| submit.call <= about);
+        let mut so_far = self.calls.submits.iter().filter(|submit| match question.about {
+            Some(about) => submit.call <= about,
+            None => submit.span.began <= question.span.ended,
+        });
         ensure!(so_far.any(explains), "it is true of no submit of that id");
         Ok(())
     }
