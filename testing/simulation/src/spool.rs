@@ -14,6 +14,7 @@ use rootbook_client::submit::{self, Outcome, SubmitterSettings};
 use rootbook_exchange::Exchange;
 use rootbook_exchange::spool::{Adding, Drain, Event, Format, Name, Spool, Stop, Until};
 use rootbook_io::Clock;
+use rootbook_protocol::Amount;
 use rootbook_workload::Batch;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::time::sleep;
@@ -125,6 +126,7 @@ impl Writer<'_> {
                     self.add(id, after, draw_batch(&mut random))?;
                 }
                 Stop::Rejected { reason, .. } if reason.contains("limit:") => {
+                    self.require_a_limit_passed(reason);
                     let within_every_limit = random.random_range(1..1 << 58);
                     self.add(id, after, books::credit(within_every_limit))?;
                 }
@@ -137,6 +139,23 @@ impl Writer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The record has no answer for a file that stops the spool, so the checker cannot judge this.
+    fn require_a_limit_passed(&self, reason: &str) {
+        let mut observer = self.world.observer.lock();
+        let mut amounts = reason.split('"').skip(1).step_by(2).map(|it| it.parse::<Amount>().ok());
+        let was_set = |most: Amount| {
+            observer.limits.iter().any(|it| it.most_in.map(u128::from) == Some(most.0))
+        };
+        let is_true = reason.contains("the batch adds")
+            && matches!(
+                (amounts.next().flatten(), amounts.next().flatten()),
+                (Some(added), Some(most)) if added > most && was_set(most)
+            );
+        if !is_true {
+            observer.fail(Rule::SpoolBroken, format!("no such limit is passed: {reason}"));
+        }
     }
 
     /// Takes the id of the spool's next file, or one that it skips.
