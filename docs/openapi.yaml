@@ -163,7 +163,7 @@ paths:
         The status line comes once the close is in the log, and the body once it is decided. So 200 does
         not mean saved: only the body does. A refusal may come while the body is still being sent.
       security: [exchange: []]
-      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/RoundTrips"]
+      parameters: [$ref: "#/components/parameters/Seen", $ref: "#/components/parameters/Flows", $ref: "#/components/parameters/RoundTrips"]
       requestBody:
         required: true
         description: The frames of `clients/README.md`.

@@ -5,9 +5,9 @@ import uuid
 from collections.abc import Iterator
 from typing import Any
 
-from contract import CLIENT_GUIDE, Server, call
+from contract import CLIENT_GUIDE, Call, Server, call
 from manual import ONE, PACKED, PLAIN, Row, checked, chunk_frame, closing, opening, packed, plain
-from servers import MAX_ROWS, Cluster, eventually
+from servers import MAX_ROWS, Cluster, eventually, rootbook
 
 ROWS: list[Row] = [
     (account, f"T{n % 150}", n * 10 ** (n % 25))
@@ -50,6 +50,29 @@ def test_what_is_not_a_whole_batch_is_not_saved(cluster: Cluster, leader: Server
     call(leader, "sendBatch", begin + checked(b"A")).expect(204)
     call(cluster.member(cluster.leader_name(), caller="relay-1"), "sendBatch", b"").expect(403)
     assert call(leader, "getStatus").expect(200)["id"] == 200
+
+
+def test_flows_in_the_header_reach_the_limits(cluster: Cluster, leader: Server) -> None:
+    """They were once ignored, so a batch that had left out its deposit was saved."""
+
+    def set_limits(rows: str) -> None:
+        rootbook("limits", "-c", cluster.path, "--set", "-", text=f"asset,balanced\n{rows}")
+
+    def send(asset: str, flows: str) -> Call:
+        leave, after = ticket(leader), call(leader, "getStatus").expect(200)["id"]
+        row = plain([("kim", asset, 5 * ONE)])
+        frames = opening(after + 1, leave["term"], uuid.uuid4().bytes)
+        frames += chunk_frame(0, 1, PLAIN, row) + closing(leave["ticket"], 1, [row], after)
+        return call(leader, "sendBatch", frames, {"rootbook-flows": flows})
+
+    set_limits("BTC,yes\nETH,no\n")
+    try:
+        unbalanced = {"code": "unbalanced", "asset": "BTC", "change": "0", "flow": "5"}
+        assert send("ETH", "BTC=5").expect(200).get("reason") == unbalanced
+        send("BTC", "BTC:5").expect(400)
+        assert send("BTC", "BTC=5").expect(200)["outcome"] == "saved"
+    finally:
+        set_limits("")
 
 
 def test_the_manuals_worked_examples_are_right() -> None:

@@ -75,6 +75,7 @@ pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Re
     if let Some(unix_ms) = header(&call, CLOCK_HEADER, whole_milliseconds)? {
         node.host.metrics.tracer().hear_exchange(unix_ms, node.host.clock.unix_ms());
     }
+    let flows = stated_flows(&call)?;
     let (mut body, mut reader) = (BodyReader::endless(call, MOST_SILENCE), FrameReader::default());
     let mut cut = |bytes: Option<bytes::Bytes>| {
         let bytes = bytes.ok_or_else(|| Refusal::bad_request("the body ends before a close"))?;
@@ -90,6 +91,7 @@ pub async fn frames(node: &Arc<Node>, call: rpc::Request) -> Result<Response, Re
             Some(_) => return Err(Refusal::bad_request("the first frame must be an open")),
         }
     };
+    upload.flows = flows;
     loop {
         match frames.next() {
             None => frames = cut(upload.read(&mut body).await?)?,
