@@ -164,7 +164,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The check from outside](outside-check.md)
 - [What is promised, and how each promise is checked](promises.md)
 - [One checker](one-checker.md)
-- [What the checks excused](strict-checks.md)
+- [What the checks excuse](strict-checks.md)
 - [Testing against the release](released-programs.md)
 - [Freshness, evidence, columns, traces and leaves, tested on real processes](runs/first-fixes-tested.md)
 - [A MinIO of four, on separate machines](runs/minio-of-four-on-machines.md)

@@ -1,7 +1,95 @@
-# What the checks excused
+# What the checks excuse
 
 Over several rounds, the checker and the simulator came to excuse things, often just after a run had failed. Each excuse was
 read again against [the guarantees](../docs/guarantees.md). It went if a fix had made it needless, or if it could hide a broken promise.
+
+The first part lists those that stand in 0.4.0. A model that wrote none of them took it from the code of the checker, the simulator's judges and operator, and
+`torture`'s clients. It leaves out the scenarios' own demands and the outside check's storms. "Wide" marks one that excuses more than the guarantees do, so that a fault could hide there.
+
+## Excuses that stand
+
+### Second headers and lost disks
+
+| Excuse | Why |
+|---|---|
+| A second header that nobody in reach held, once the anchor and most ledger disks are lost | The guarantees say so. Nothing that the ledger can reach knows of the first. A scenario allows none. |
+| There, a ledger disk that arrived after its node had passed the rollback check, while most ledger nodes ran on | It has 0.6 s to speak, and is blamed after that. So has a node that halted on the first header. |
+| There, auditors that have the first header, if a disk went back to before the ledger had followers | Such a ledger waits for no auditor. |
+| A forgotten rejection or batch, after the same loss | Not if the submit shows the ledger that batch. |
+| A ledger that saves nothing after most disks are lost | It may wait or halt. With a sound anchor and a backup it is restored and must recover, except with `--members`. **Wide:** in the other runs, a wrong wait would hide. |
+| No full recovery after that loss, once any node has halted | A contradiction halts a node for good. **Wide:** one halt excuses every node, and any halt of a ledger node or worker passes. |
+| A second cosignature by an auditor whose disk was damaged or failing at any time | **Wide:** the simulator does not track what a fault destroyed, so one passing disk error is enough. |
+| A halt that blames `node.toml`, while that file is put back | It ends with the restart on the mended file. |
+| No batch while a minority is away, if the anchor was harmed or the absent and the bad disks are no minority | Only the absent may have the rows of an anchored result. |
+
+### Answers to the exchange
+
+| Excuse | Why |
+|---|---|
+| Any submit of the id that could have applied, and gives the root | The promise is one whole submit. If another was called saved, that is `SavedWithOtherRows`. |
+| `fenced` after a call that was given up, or across a restore that succeeded or was killed | That call may arrive at any time, and a restore fences every ticket. |
+| `fenced` and `after_rejected` from an `outcome` about no particular submit | The question itself raises a fence. `after_rejected` is not held against a submit there. |
+| A logged reason from `outcome` after `disk_full` | An earlier attempt was rejected, and its answer lost. That reason is still held against the rows. |
+| `disk_full` for 10 s after a full or failing ledger disk, and always in a record with no faults | A node learns of room only when it next writes. |
+| `retry` for a garbled chunk | Rows are logged before they are checked. It decides nothing, and `WrongRoot` would show a trace. |
+| Either limit, and either verdict on an approval, while a change of it is unconfirmed. Either verdict after a restore. | The call may land at any time. A restore from the store forgets approvals, and one from survivors does not. |
+| A batch that is dated before its close, within 60 s of a clock's jump | Slow ledger clocks hold time back. **Wide** in the simulator, where any earlier time passes once a clock has jumped. `torture` allows 250 ms of drift. |
+| Any reason for which the simulated spool stops at an overdraft or at "different rows" | **Wide:** the record has no answer for such a file, so only the chain is judged. The runs without a spool check those reasons. A stop at a limit must name one that was set, and a greater amount. |
+| A batch or header that the record lacks, if the recorder was killed | It may have heard of batches whose headers it had not fetched. |
+
+Only `most_in` is ever set, so no recorder judges the other limits or flows. The commands' tests do.
+
+### Proofs
+
+| Excuse | Why |
+|---|---|
+| Refusals by a server that has yet to answer since its last fault, has fallen out of the window, or says that it is at its limit | It may be catching up, or start again from a snapshot. |
+| Refusals by a server whose disk was ever damaged, and `stale` from any server after any damage | Damage can lie unseen, and be repaired at any time. **Wide:** it lasts to the run's end, though the last look must be fresh. |
+| Refusals and `stale` with `--ranges` | A server needs the holders of other ranges. **Wide**, but [the narrower rule was wrong](#rules-that-were-tried-and-are-wrong). |
+| `stale` during any fault, after a loss of most disks, and until a harmed anchor is replaced | With a bucket or etcd, a fresh answer needs the anchor. Only a folder's scenario demands fresh proofs while it is away. |
+| Silence and `stale` on real processes | Other programs can hold up a server for any time. The simulator judges both. |
+| `AnswerBeforeCatchingUp` in the simulator | It is judged only on real processes. **Wide** there: a feed server that is down counts as a source that is behind. |
+| Refusals in the check from outside, and a relay's word in a run by hand | That recorder sees neither faults nor disks. |
+| No bound on a gap in proofs while every server is struck | None is promised. An outage of the store or anchor is timed only if it comes alone. |
+| An old proof may take any part of the 75 s that the history is given | `prove` waits as long for a live server. |
+
+### History
+
+| Excuse | Why |
+|---|---|
+| Pins, ages, headers and cosignatures from before the store was emptied or put back | It owes all later ones. `anchor found --lost` counts as such a loss if an object is damaged just then. |
+| A batch that was let go may come back and be pinned, after a restore with a backup or a loss of the store | After a restore, only if it was not pinned when it went. |
+| A batch may go at the shortest retention that was asked for, granted or not | An order that failed may have landed. After a loss of the store, any earlier retention counts. |
+| A damaged object stays unmended if it has expired, or is a small block of which a large one has replaced all | Every kept batch must still be rebuilt. |
+| An auditor that the floor passed starts afresh | It owes every batch after its first at or above the floor. |
+| An auditor whose disk was ever harmed owes no old cosignature | **Wide:** it may have lost none. It must still cosign the last batch. |
+| `torture` rebuilds an even sample past 1,500 batches or 30 million entries | Time. The simulator rebuilds all from the store, and asks the nodes for the pins, the floor and two more. |
+| The simulator demands no old headers of relays | Their caches may be too small. Ledger nodes and the store owe them. |
+
+### What the operators do
+
+| Excuse | Why |
+|---|---|
+| The simulated operator dismisses a follower that is called empty | Only one that was wiped, put back, added, named `--absent`, or has yet to join. A server from `init` that has yet to join goes only once a witness is lost. |
+| It dismisses one that is called refilled, or names it `--absent` | Only one that was wiped or put back, or was never level. |
+| `torture` dismisses one that is called empty or refilled | Only if one of its faults has harmed that disk. |
+| `restore` may lose what only the auditors named `--absent` had cosigned | Saved and anchored batches are still owed. Named are revoked auditors, all of them if there is no relay, and, late in a run, harmed followers that the refusal names. |
+| `restore` is given the rows that it asks for | Not those of a stored batch, nor of one that sound relays with large caches reached. **Wide:** once the store was lost, no batch counts as stored. |
+| `--accept-damaged-log`, `--lost` and `--lacks` are given on request | Only if that disk or the anchor came to harm. `--accept-gap` never is. |
+| `anchor found` is repeated when `status` advises it | Only after both a real harm and the loss of most disks. False advice in such a run would be followed. |
+| The operator writes the newest anchor into the `node.toml` of a node that is new or unlisted | The folder that it came from may have been put back. |
+| `backup --verify` is tried again with the first trust file | Only under a roster that a fault has changed, and on the refusal that asks for it. |
+| A backup lacks a wounded object, or the newest batch | The first only after a run that failed or was cut short, and the second only while the ledger stands still. It is judged by the product's own `--verify`. |
+| Commands fail during the faults, and `prove` and `pin` at any time outside | What they print must be true. In the simulator, `restore`, `anchor found` and a backup must succeed within 40 s of the storm's end. |
+| A node on a real machine exits with code 1 | It may stop after a failed sync. A panic or a signal fails the run. |
+| The operator begins no second removal while one is pending, and with `--limits` a watching one changes no key | Both only cut the workload. |
+
+### Elsewhere
+
+- The planted bugs `2-discard-keeps-hashes` and `3-short-window` are caught by unit tests, in place of the simulator and `torture`.
+- TypeScript skips the vectors in `conformance/v1/optional/`. Its own tests demand an answer to every other.
+
+The rest of this entry is how the checks came to be so. [Later readings](readings/README.md) have more.
 
 ## Removed
 
@@ -22,24 +110,9 @@ read again against [the guarantees](../docs/guarantees.md). It went if a fix had
 | Recovery shown part by part | One look must show all of it, in all three recorders. |
 | A relay's word that it holds a delta | The outside check's test also looks at the relay's disk. |
 | The monitoring tests without Prometheus, Chromium or the right to mount | They install what they need, or fail. |
-
-## Kept
-
-| Excuse | Why |
-|---|---|
-| A second header that nobody in reach held, after a loss of most disks | The guarantees say so. Nothing that the ledger can reach knows of the first. |
-| A ledger that saves nothing after such a loss | It may wait or halt. That is about two such runs in three, whose recovery is not judged. A wrong wait would hide there. |
-| A second cosignature by an auditor whose disk was damaged or failing at any time in the run | The simulator does not track what a fault destroyed. One passing disk error is enough, which is wider than needed. |
-| `AnswerBeforeCatchingUp` in the simulator | It is judged only on real processes. |
-| `retry` for a garbled chunk | Rows are logged before they are checked. It decides nothing, and `WrongRoot` would show a trace. |
-| A logged reason from `outcome` after `disk_full` | An earlier attempt was rejected, and its answer lost. That reason is still held against the rows. |
-| `fenced` after a call that was given up | That call may arrive at any time. |
-| Any submit of the id that could have applied, and gives the root | The promise is one whole submit. If another was called saved, that is `SavedWithOtherRows`. |
-| Refusals by a server that has fallen out of the window, or whose disk was ever damaged | It may start again from a snapshot, or repair at any later time. The guarantees allow 503 then. |
-| Refusals and `stale` with `--ranges` | A server needs the holders of other ranges. See below. |
-| Refusals and `disk_full` in the check from outside, and a relay's word in a run by hand | That recorder sees neither faults nor disks. |
-| No bound on a gap in proofs while every server is struck | None is promised. |
-| 29 vectors that TypeScript skips | They are those in `conformance/v1/optional/`. Its own tests demand an answer to every other. |
+| Any `overdraft` or `too_much_in` from an `outcome` about no particular submit | It must be true of a submit of that id that had begun. |
+| Any stop of the simulated spool at a limit | It must name a `most_in` that was set, and a greater amount. |
+| No saved root from put-back nodes, if some had halted and others waited for an anchor | The test follows the manual in every case, and demands that root. |
 
 ## Changes that are no stricter
 

@@ -88,3 +88,19 @@ No promise is narrowed. The one new row, on a blind auditor's fingerprint, state
 ## Since then
 
 The three faults are fixed, each with a test, and the guarantees say those four things. Nobody else has read those fixes.
+
+Another model, which wrote none of the checks, made the three weaker ones strict again.
+
+| Check | Now | Shown by |
+|---|---|---|
+| A put-back anchor | Whether old nodes wait or halt, the test runs `anchor found` or `restore`, and demands the saved root. | None halted in 16 runs, so a new test makes them. `restore` also brought the root back in 3 runs of 3 where all waited. No run had some of each. |
+| The simulated spool | A stop at a limit must name a `most_in` that was set, and a greater amount. | The 45 seeds of `search --limits` pass, with 18 such stops in five of them. No false stop was planted. |
+| `too_much_in` and `overdraft` on a question | Each must be true of a submit of that id. | Two falsified records. The old checker passed the first, at which the test stopped. Eight true answers in a `torture` run of 2,685 batches pass. |
+
+It also read three later changes to tests. None hides a fault.
+
+| Change | Verdict |
+|---|---|
+| `957fb75d`: the exchange's library may depend on `signer` | Right. That crate listens on nothing, and the test still demands the exact list. The library never makes a signer: `client` needs it for ledger folders. It does cost an exchange `cryptoki` and `libloading` in its build, which the test cannot see. |
+| `34f6afb8`: the operator restores with the spool's current file | As strict. The rows must still give the anchored root, so had a replaced file been applied, `restore` would refuse and the seed fail. If the second writer's batch is the anchored one, the operator still gives the spool's, which can only fail a sound run. |
+| `ebda8326`: `a_record_reaches_far_nodes…` waits for the store | Only set-up. The test kills the one relay, so an unstored batch rightly needs its rows. `anchor.rs` and `after_restores.rs` test that case. |
