@@ -106,18 +106,35 @@ impl Control {
             }
         }
         for name in names {
-            let next = match self.has_key_of(name)? {
-                true => NextKeys::make(&self.folder(name), &roster, &self.platform().new_key())?,
-                false => {
-                    ask_for_keys(&self.admin_transport()?, name, true).await.with_context(|| {
-                        format!("{name} makes its own next key, since its folder is not here")
-                    })?
-                }
-            };
-            roster.set_second_key(name, next.member.0)?;
+            let next = self.next_key_of(name, &roster, self.unused_key(&edition, name)?).await?;
+            roster.set_second_key(name, next)?;
         }
         self.publish(&roster, &self.trust()?).await?;
         self.rotated(&roster, Vec::new())
+    }
+
+    /// The `listed` one stays if the member has it, since a `use` that was cut short may have put it in use.
+    async fn next_key_of(
+        &self,
+        name: &str,
+        roster: &Roster,
+        listed: Option<[u8; 32]>,
+    ) -> Result<[u8; 32]> {
+        let (folder, fresh) = (self.folder(name), self.platform().new_key());
+        let is_here = self.has_key_of(name)?;
+        let keys = async |makes: bool| match (is_here, makes) {
+            (true, true) => NextKeys::make(&folder, roster, &fresh),
+            (true, false) => NextKeys::read(&folder),
+            (false, _) => {
+                ask_for_keys(&self.admin_transport()?, name, makes).await.with_context(|| {
+                    format!("{name} makes its own next key, since its folder is not here")
+                })
+            }
+        };
+        match listed {
+            Some(listed) if keys(false).await?.member.0 == listed => Ok(listed),
+            _ => Ok(keys(true).await?.member.0),
+        }
     }
 
     /// Puts the next keys in force, once every node that answers accepts them.

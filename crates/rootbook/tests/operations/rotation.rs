@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rootbook_client::folder::member::Folder;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::{Authority, NodeKey};
 use rustix::process::Signal;
@@ -313,9 +314,8 @@ fn a_next_key_file_that_outlived_its_use_is_not_taken_for_a_new_key() {
     assert!(shell.read("c/exchange/roster.toml").contains("name = \"ledger-1\""));
 }
 
-/// Otherwise a power cut brings the file back, and `retire` is refused.
-#[test]
-fn the_next_keys_are_not_in_use_until_their_files_are_durably_gone() {
+/// A cluster in which `certificates use` has failed just after it changed the key of `ledger-1`.
+fn with_a_key_half_changed() -> Shell {
     let no_sync_after_a_removal = r#"
         #include <errno.h>
         #include <fcntl.h>
@@ -331,8 +331,27 @@ fn the_next_keys_are_not_in_use_until_their_files_are_durably_gone() {
     shell.run("certificates add -c c ledger-1").succeeds();
     let ran = run_under(&shell, no_sync_after_a_removal, "certificates use -c c");
     assert!(String::from_utf8_lossy(&ran.stderr).contains("cannot remove"), "{ran:?}");
+    shell
+}
+
+/// Otherwise a power cut brings the file back, and `retire` is refused.
+#[test]
+fn the_next_keys_are_not_in_use_until_their_files_are_durably_gone() {
+    let shell = with_a_key_half_changed();
     shell.run("certificates use -c c").succeeds();
     shell.run("certificates retire -c c").succeeds();
+}
+
+/// It once listed another next key in place of the one in use, and the node stopped for good.
+#[test]
+fn beginning_again_after_use_was_cut_short_shuts_no_node_out() {
+    let shell = with_a_key_half_changed();
+    let folder = Folder::at(shell.path("c/ledger-1"));
+    let in_use = folder.key("key.pem").unwrap().public();
+    for step in ["add", "use", "retire"] {
+        shell.run(&format!("certificates {step} -c c")).succeeds();
+        assert!(folder.roster().unwrap().admit(&in_use).is_some(), "after {step}");
+    }
 }
 
 #[test]
