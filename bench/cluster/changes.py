@@ -20,7 +20,7 @@ import time
 from collections.abc import Callable
 from contextlib import chdir
 from datetime import UTC, datetime, timedelta
-from itertools import count, pairwise
+from itertools import count, cycle, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +28,7 @@ ROOTBOOK = os.environ.get("ROOTBOOK", str(Path(__file__).parents[2] / "target/re
 PORT = int(os.environ.get("PORT", "21000"))
 ROWS = int(os.environ.get("ROWS", "5000"))
 INTERVAL = 0.5
+DISTINCT_BATCHES = 16
 PROBE_PAUSE = 0.02
 
 nodes: dict[str, subprocess.Popen[bytes]] = {}
@@ -114,10 +115,17 @@ JOBS: dict[str, Callable[[], object]] = {
 }
 
 
+def random_rows() -> str:
+    users = (f"user-{int(random.paretovariate(0.2)) % 10**6}" for _ in range(ROWS - 1))
+    return "\n".join(json.dumps({"account": it, "asset": "BTC", "change": "1"}) for it in ("kim", *users))
+
+
 class Load:
     """Each batch also pays `kim` 1, so her balance is its number."""
 
     def __init__(self) -> None:
+        # Made beforehand, or at 50,000 rows this script would itself make every root late.
+        self.rows = [random_rows() for _ in range(DISTINCT_BATCHES)]
         words = [ROOTBOOK, "stream", "-c", "c", "--after", "0", "--json"]
         self.stream = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.closed: list[float] = []
@@ -130,11 +138,8 @@ class Load:
     def write(self) -> None:
         assert self.stream.stdin
         began = time.monotonic()
-        for batch in count(1):
-            users = (f"user-{int(random.paretovariate(0.2)) % 10**6}" for _ in range(ROWS - 1))
-            rows = ({"account": it, "asset": "BTC", "change": "1"} for it in ("kim", *users))
-            self.stream.stdin.writelines(json.dumps(it) + "\n" for it in ({"open": batch}, *rows))
-            self.stream.stdin.flush()
+        for batch, rows in enumerate(cycle(self.rows), 1):
+            print(json.dumps({"open": batch}), rows, sep="\n", file=self.stream.stdin, flush=True)
             due = began + batch * INTERVAL
             time.sleep(max(0, due - time.monotonic()))
             self.closed.append(due)
