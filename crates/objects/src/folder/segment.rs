@@ -94,9 +94,10 @@ impl Segment {
         Ok(Self { bounds, folder, log, index })
     }
 
-    /// Gives the slot's winner, which may be another's record.
-    pub fn contend(&self, record: &Record) -> io::Result<Record> {
+    /// Gives the slot's winner, which may be another's record. It calls `appended` before any sync.
+    pub fn contend(&self, record: &Record, appended: impl FnOnce()) -> io::Result<Record> {
         self.folder.append(&self.bounds.log_name(), &record.encode())?;
+        appended();
         self.winner(record.slot)?.ok_or_else(|| self.lost(record.slot))
     }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rootbook_io::Disk;
 
 use super::births::Births;
@@ -28,11 +29,14 @@ pub struct FolderSlots {
     folder: Folder,
     segment_slots: u64,
     has_refilled: Arc<AtomicBool>,
+    /// The slot of this handle's last record, unless that is known to have lost or failed.
+    newest_appended: Arc<Mutex<Option<u64>>>,
 }
 
 impl FolderSlots {
     pub fn new(folder: Folder) -> Self {
-        Self { folder, segment_slots: SEGMENT_SLOTS, has_refilled: Arc::default() }
+        let (has_refilled, newest_appended) = Default::default();
+        Self { folder, segment_slots: SEGMENT_SLOTS, has_refilled, newest_appended }
     }
 
     /// Lets a test reach the end of a segment.
@@ -100,7 +104,7 @@ impl Segments<'_> {
         Ok(segment.winner(slot)?.map(|record| record.contents))
     }
 
-    fn claim(&self, own: &Record) -> io::Result<Claim> {
+    fn claim(&self, own: &Record, appended: impl FnOnce()) -> io::Result<Claim> {
         if own.slot > 0 && self.read(own.slot - 1)?.is_none() {
             return Ok(Claim::NoPredecessor);
         }
@@ -111,7 +115,7 @@ impl Segments<'_> {
         if let Some(winner) = segment.winner(own.slot)? {
             return Ok(Claim::Held(winner.contents));
         }
-        let winner = segment.contend(own)?;
+        let winner = segment.contend(own, appended)?;
         let is_own = winner.mark == own.mark && winner.contents == own.contents;
         Ok(if is_own { Claim::Won } else { Claim::Held(winner.contents) })
     }
@@ -145,7 +149,20 @@ impl Slots for FolderSlots {
     async fn claim(&self, slot: u64, bytes: Bytes) -> Result<Claim, StoreError> {
         check_size(&bytes)?;
         let record = Record { slot, mark: self.folder.random(), contents: bytes };
-        self.run(move |segments| segments.claim(&record)).await
+        let newest_appended = self.newest_appended.clone();
+        self.run(move |segments| {
+            let claim = segments.claim(&record, || *newest_appended.lock() = Some(slot));
+            if !matches!(claim, Ok(Claim::Won)) {
+                newest_appended.lock().take_if(|appended| *appended == slot);
+            }
+            claim
+        })
+        .await
+    }
+
+    /// A reader finds the slot in the index a whole sync before its claim ends.
+    fn has_made_unsynced(&self, slot: u64) -> bool {
+        *self.newest_appended.lock() == Some(slot)
     }
 
     async fn read(&self, slot: u64) -> Result<Option<Bytes>, StoreError> {

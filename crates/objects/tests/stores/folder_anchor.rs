@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use rootbook_io::{Disk, Inline, MemoryDisk};
+use rootbook_io::{Disk, DiskFault, Inline, MemoryDisk};
 use rootbook_objects::StoreErrorKind::Damaged;
 use rootbook_objects::{Claim, Folder, FolderSlots, Slots};
 
@@ -22,6 +22,29 @@ async fn a_start_after_a_power_cut_fills_the_spare_again() {
         let anchor = anchor(&MemoryDisk::new().restore(image));
         for slot in 0..5 {
             assert_eq!(anchor.read(slot).await, Ok(Some(text(slot))), "seed {seed}");
+        }
+    }
+}
+
+/// On a slow disk a peer saw each slot first, so every leader took itself for overtaken, and handed over.
+#[tokio::test]
+async fn a_handle_knows_which_slot_it_made_and_not_one_that_it_lost_or_could_not_sync() {
+    let disk = contested().await;
+    let (leader, peer) = (anchor(&disk), anchor(&disk));
+    assert_eq!(leader.claim(5, text(5)).await, Ok(Claim::Won));
+    assert_eq!(peer.claim(5, text("late")).await, Ok(Claim::Held(text(5))));
+    assert!(leader.has_made_unsynced(5) && !peer.has_made_unsynced(5));
+    assert!(!leader.has_made_unsynced(6));
+
+    for calls in 0.. {
+        let disk = contested().await;
+        let leader = anchor(&disk);
+        assert_eq!(leader.read(5).await, Ok(None));
+        disk.fail_after(calls, DiskFault::PowerOff);
+        let is_won = leader.claim(5, text(5)).await == Ok(Claim::Won);
+        assert_eq!(leader.has_made_unsynced(5), is_won, "after {calls} calls");
+        if is_won {
+            break;
         }
     }
 }
