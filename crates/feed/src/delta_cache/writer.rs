@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootbook_io::{Disk, Lane, reached};
-use rootbook_protocol::{AssetList, Published, SignedHeader};
+use rootbook_protocol::{AssetList, BatchNumber, Published, SignedHeader};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -16,7 +16,7 @@ use super::{
 };
 use crate::Batch;
 
-/// Small enough that a long backlog shows progress, and has few files open.
+/// Small enough to have few files open.
 const GROUP_BATCHES: usize = 32;
 /// Others fill the disk too, and then no batch may come to wake the writer.
 const IDLE_PRUNE_PERIOD: Duration = Duration::from_secs(5);
@@ -70,8 +70,13 @@ impl Group {
         Self { assets: assets.clone(), files_assets, batches, headers }
     }
 
-    /// Makes the group durable, and gives each batch file's size.
-    pub(super) fn write(&self, disk: &dyn Disk) -> Result<Vec<u64>, Failure> {
+    /// Makes the group durable, and gives the last batch file's size. `earlier` gets each other one's, as
+    /// soon as that batch is durable.
+    pub(super) fn write(
+        &self,
+        disk: &dyn Disk,
+        mut earlier: impl FnMut(u64),
+    ) -> Result<Option<u64>, Failure> {
         for signed in &self.headers {
             let batch = signed.header.batch;
             if let Some(kept) = header_file::read(disk, batch..batch + 1)[0].header() {
@@ -93,13 +98,16 @@ impl Group {
         disk.sync().map_err(Failure::of_sync)?;
 
         // One at a time: renames may be undone in any order, and a crash must not leave a gap.
-        for (batch, (draft, _)) in self.batches.iter().zip(&drafts) {
+        let mut written = None;
+        for (batch, (draft, size)) in self.batches.iter().zip(&drafts) {
+            written.into_iter().for_each(&mut earlier);
             let number = batch.number();
             draft.sync().map_err(Failure::of_sync)?;
             disk.rename(&batch_file::draft_name(number), &batch_file::name(number))?;
             disk.sync().map_err(Failure::of_sync)?;
+            written = Some(*size);
         }
-        Ok(drafts.iter().map(|(_, size)| *size).collect())
+        Ok(written)
     }
 }
 
@@ -119,7 +127,7 @@ impl DeltaCache {
         batches: Vec<Batch>,
     ) -> io::Result<()> {
         let group = Group::new(batches, headers, &State::default());
-        group.write(&*data.folder(FOLDER)?).map(drop).map_err(io::Error::other)
+        group.write(&*data.folder(FOLDER)?, drop).map(drop).map_err(io::Error::other)
     }
 
     /// Adds a [whole](Batch::whole) batch, which the caller has computed or checked.
@@ -221,8 +229,13 @@ impl DeltaCache {
         if group.batches.is_empty() && group.headers.is_empty() && !group.files_assets {
             return Ok(false);
         }
-        let write = move |disk: &dyn Disk| group.write(disk).map(|sizes| (group, sizes));
-        let (Group { headers, assets, files_assets, .. }, sizes) =
+        let cache = self.clone();
+        let write = move |disk: &dyn Disk| {
+            // A leader whose archive lags takes no batch, so it must not have to wait for a whole group.
+            let last = group.write(disk, |size| cache.note_part_of(&group, size))?;
+            Ok::<_, Failure>((group, last))
+        };
+        let (Group { headers, assets, files_assets, .. }, last) =
             self.on_disk(Lane::Disk, write).await?;
 
         let mut state = self.0.state.lock();
@@ -231,16 +244,32 @@ impl DeltaCache {
         for signed in headers {
             state.unwritten_headers.remove(&signed.header.batch);
         }
-        let newest = sizes.into_iter().map(|size| state.note_written(size)).max();
+        let newest = last.map(|size| state.note_written(size));
         if state.trouble.take().is_some() {
             tracing::info!("the archive is being written again");
         }
         drop(state);
-        if newest > *self.0.durable.borrow() {
-            self.0.durable.send_replace(newest);
+        self.announce_durable(newest);
+        Ok(true)
+    }
+
+    /// The group's next batch is durable, in a file of this size.
+    fn note_part_of(&self, group: &Group, size: u64) {
+        let mut state = self.0.state.lock();
+        // The batch may now be read from its file, which may name that list.
+        if state.filed_assets.count() < group.assets.count() {
+            state.filed_assets = group.assets.clone();
+        }
+        let batch = state.note_written(size);
+        drop(state);
+        self.announce_durable(Some(batch));
+    }
+
+    fn announce_durable(&self, batch: Option<BatchNumber>) {
+        if batch > *self.0.durable.borrow() {
+            self.0.durable.send_replace(batch);
         }
         self.0.changed.notify_waiters();
-        Ok(true)
     }
 
     async fn recover_from(&self, error: io::Error) {

@@ -74,6 +74,31 @@ async fn power_is_cut_at_every_call_and_again_during_recovery() {
     }
 }
 
+/// On a slow disk a leader once took no batch until all 66 syncs of a group were over.
+#[tokio::test(start_paused = true)]
+async fn each_batch_of_a_backlog_counts_as_durable_before_the_next_is_synced() {
+    let chain = Chain::new(NEWEST + 1);
+    let mut seen = Vec::new();
+    for call in 0.. {
+        let disk = MemoryDisk::new();
+        let kept = Kept::uncached(&disk).await;
+        kept.add(&chain, BatchNumber(0)..=BatchNumber(1)).await;
+        disk.fail_after(call, DiskFault::PowerOff);
+        for batch in BatchNumber::each(BatchNumber(2)..=NEWEST) {
+            let _may_have_stopped = kept.archive.append(chain.batch(batch)).await;
+        }
+        pass_seconds(1).await;
+        let durable = *kept.archive.durable().borrow();
+        assert_recovers(&disk.power_cut(call), &chain, durable, &format!("call {call}")).await;
+        seen.extend(durable);
+        if durable == Some(NEWEST) {
+            break;
+        }
+    }
+    seen.dedup();
+    assert_eq!(seen, Vec::from_iter(BatchNumber::each(BatchNumber(1)..=NEWEST)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_a_restart_calls_durable_survives_a_power_cut() {
     let chain = Chain::new(NEWEST + 1);
