@@ -5,7 +5,7 @@
 //! being elected.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -111,8 +111,8 @@ async fn a_target_that_dies_at_once_is_replaced_as_quickly_as_any_leader() {
     trade_within(&mut cluster, 1, LONGEST_GAP).await;
 }
 
-/// Gives the leader, whose archive is stuck from now on.
-async fn with_a_stuck_archive() -> (Cluster, usize) {
+/// Also gives each node's switch, by which its archive gets stuck.
+async fn with_archives_that_can_stick() -> (Cluster, Vec<Arc<AtomicBool>>) {
     let mut cluster = Cluster::found(3);
     let mut archives = Vec::new();
     for node in cluster.nodes() {
@@ -121,9 +121,32 @@ async fn with_a_stuck_archive() -> (Cluster, usize) {
         cluster.boot(node);
     }
     cluster.trade(3).await;
+    (cluster, archives)
+}
+
+/// Gives the leader, whose archive is stuck from now on.
+async fn with_a_stuck_archive() -> (Cluster, usize) {
+    let (cluster, archives) = with_archives_that_can_stick().await;
     let stuck = cluster.leader().await;
     archives[stuck].store(true, Ordering::Relaxed);
     (cluster, stuck)
+}
+
+/// A node that had just moved was given the lead, and took no batch until it had synced its backlog.
+#[tokio::test(start_paused = true)]
+async fn a_follower_whose_archive_is_past_the_limit_leaves_the_lead_to_another() {
+    for follower in 0..2 {
+        let (mut cluster, archives) = with_archives_that_can_stick().await;
+        let leader = cluster.leader().await;
+        let behind = cluster.others(leader)[follower];
+        archives[behind].store(true, Ordering::Relaxed);
+        let past_the_limit = cluster.machines[behind].settings.max_unarchived as usize + 16;
+        trade_within(&mut cluster, past_the_limit, LONGEST_GAP).await;
+        let term = cluster.status(leader).await.unwrap().term;
+        cluster.kill(leader);
+        assert!(!trade_within(&mut cluster, 3, LONGEST_GAP).await.contains(&behind));
+        assert_eq!(cluster.status(behind).await.unwrap().term, term + 1, "it led in between");
+    }
 }
 
 /// Its log is the quickest, so it would win every election that it stood in.

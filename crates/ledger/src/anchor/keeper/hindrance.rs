@@ -1,5 +1,6 @@
 //! A node that waits for slots which are written already. It leaves the lead to others, and if those
-//! slots are gone, it goes on from a peer's checkpoint. One whose HSM is away leaves the lead too.
+//! slots are gone, it goes on from a peer's checkpoint. One whose HSM is away, or whose archive is far
+//! behind, leaves the lead too.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -42,6 +43,13 @@ fn may_miss_an_early_slot(node: &Node) -> bool {
     inherits && node.anchor.trouble().is_some()
 }
 
+/// As leader it would take no batch. A leader's own batches never bring it so far, so disks that are
+/// all slow do not pass the lead round.
+fn is_archive_past_its_limit(node: &Node) -> bool {
+    let most = node.settings.max_unarchived + node.settings.max_unsealed as u64;
+    node.view().is_some_and(|view| node.history.unarchived(view.state.batch) > most)
+}
+
 async fn tell_the_log(node: &Node) -> Infallible {
     let mut lacked_before = None;
     loop {
@@ -50,9 +58,9 @@ async fn tell_the_log(node: &Node) -> Infallible {
         let is_far_behind =
             node.anchor.news().borrow().range(reached + SLOTS_BEHIND..).next().is_some();
         let is_stuck = lacked.is_some() && lacked == lacked_before;
-        let cannot_sign = node.trouble_with_signing().is_some();
+        let cannot_save = node.trouble_with_signing().is_some() || is_archive_past_its_limit(node);
         node.log
-            .set_hindered(is_far_behind || is_stuck || may_miss_an_early_slot(node) || cannot_sign);
+            .set_hindered(is_far_behind || is_stuck || may_miss_an_early_slot(node) || cannot_save);
         lacked_before = lacked;
         sleep(LOOK_EVERY).await;
     }
