@@ -65,12 +65,17 @@ Each ledger node reads the anchor twice in five seconds, for a record whose auth
 
 1. **Pins and the retention are still confirmed by `promises.rs`,** the second hand-made quorum. The record only says who ordered them, once people have keys of their own.
    The plan was to give each order a name beside the anchor. That would not do: the quorum is for a store that went back, and by default the anchor goes back with it. Only the nodes' disks then know of a pin, so most must be heard before anything expires, whatever they hold. It can go only where the anchor is apart, which would be a second way and not one less.
+   To remove it, pins and the retention must become log commands, as the limits are. Raft's majority is then the only quorum, and its recovery already hears the disks. That takes new entries and checkpoint fields, which old ledger nodes halt on;
+   a keeper that expires nothing until a barrier shows the log's policy in the store; `restore`, `anchor found` and `upgrade` taking the policy from old logs; a one-time import of `data/promised`; and a model, since a mistake deletes history. It is a redesign.
 2. **The exchange's own folders are still copied** when their keys or the authority change, if `submit`, the desk or the monitor runs on another machine. They have no port, so they would have to ask for a certificate.
 3. **The roster's comments** still carry the former ledger nodes, the former delegates, the next keys and the announced trust file. `76499c28` wrote most of them, so their reader must stay for the first record, and fields would be a second home until then.
+   Nor can their writer go. Auditors of 0.3.0 refuse a roster with a field that they do not know, and later releases take one only if its comments name theirs as an ancestor.
 4. **`old_copies.rs` guards only the first record** of an upgraded cluster. Clusters of `19374bec` and `76499c28` never run `upgrade`, so that cannot make the record for it.
+   Without it, an old copy of their folder could bring a revoked auditor back in record 0, since members do not hold that record's auditors against their own. It can go once a release demands that a cluster has a record before it upgrades.
 5. **The 300 ms offers of a later roster** can go once a ledger node reads the anchor's records before it passes the rollback check, and then only with an outside anchor.
 6. **The store's address and the most rows** are still in each `node.toml`.
-7. **Most refusals are still prose.** No decision in the product reads one, but the simulated operator matches five.
+7. **Most refusals are still prose.** No decision in the product reads one. `can-stop` compared two sentences of a node's status, and now goes by its field `lacks`, which servers of earlier releases do not send.
+   A head still compares a worker's status with the constant `NO_ROOM`, to choose its own refusal. The simulated operator matches words on purpose, since it stands for a person who follows the advice in them.
 8. **A server that refuses records raises no alert.** Only `status` and the commands say so.
 9. **Two records can still have one number if the anchor is lost or put back,** and an old copy of the cluster folder reaches it before any ledger node has refilled it. The nodes then keep their own, and the next command says which file to remove.
 
@@ -113,3 +118,5 @@ To change a demand or a group by hand, edit a copy of `trust.json`, and run `roo
 With `--need 2`, two of them must sign a lower demand, a new cosigner, a looser limit, a new key for the approver once there are limits, an `unpin`, a shorter retention, longer-lasting links or a change of signers. The first person's command exits 1, and leaves a proposal for the second:
 
 Revoking takes one person, unless it needs a lower `--require`. Every change, and `restore`, then needs a personal key. This does not bind whoever has the store's writing keys. Servers of earlier releases, and auditors that follow no record, admit a member on the authority's signature alone.
+10. **Fallbacks remain for servers of `19374bec` and `76499c28`,** which run beside this release while they are upgraded one at a time, and for commands that meet an earlier cluster before its `upgrade`.
+    Those that served only a running mix with earlier servers are gone, from the rollback check, Raft's recovery, `can-stop` and `ledger remove`.

@@ -29,7 +29,7 @@ A token has its time of issue, and the control record has how long that lasts. S
 A longer one brings them back, so it is a weakening, and can be set to need two people. A token from over a minute ahead is refused, or an issuer with a wrong clock would make long ones.
 
 A proof server that was down during the change would honour old links until its next question about the roster. So it asks for later records before its first answer.
-One that reaches neither the store nor any member with the change goes on as it was, and `links` names it.
+One that reaches neither the store nor any member with the change goes on as it was, and `links` names it. That is [an open bug](bugs/cut-off-proof-server-honours-ended-links.md).
 
 A tester found three faults in the first version:
 
