@@ -2,6 +2,7 @@
 
 A model that had read none of the source followed the README, Start, the four guides and the runbook's main paths, with a release build of `ebda8326`.
 Two ledgers had the defaults of Start. A third had five ledger nodes on loopback addresses, its store in MinIO and its anchor in etcd, and was fed by a spool and from Tansu 0.6.0.
+Start and the mended `enrol` were run again with `ae31a8f3`.
 No root, proof, statement or total was wrong. The ledgers had one to three entries, so this says nothing about size.
 
 ## What was run
@@ -30,7 +31,7 @@ Each is mended.
 | Concepts | `exchange/` was said only to submit and ask, although it holds the secret. |
 | Concepts | `prover`, worker, slice, level and feed server were used on other pages, and not explained here. |
 | Start | `--id 1 --after 0`, the root and the trust file were not explained. |
-| Exchange | With only the folders that the first paragraph names, `link`, `statement` and `limits --set` all fail. |
+| Exchange | With only the folders that the first paragraph names, `link`, `prove`, `statement` and `limits --set` all fail. |
 | Exchange | After `approve`, a plain `submit` must be repeated. A flow that is not stated counts as 0. Neither was said. |
 | Exchange | `kafka` refuses to start at offset 0 on a ledger that has batches from elsewhere, and it saves empty batches. `-c issuer` named a folder that no step had made. |
 | Operator | The link for the store's variables led to a section that has none. `x1,x2` in `--hosts`, `KEY` and the command that takes `--require` had to be guessed. |
@@ -58,5 +59,5 @@ Four sample files were each written again in 56 to 60 ways: the books, a batch, 
 
 ## Length
 
-Without the spec, `docs/` had 21,886 words before the trial and about 21,800 after it, against an aim of 18,000. The trial found more missing than needless.
+Without the spec, `docs/` had 21,886 words before the trial and about 21,800 after its mends, against an aim of 18,000. The trial found more missing than needless.
 The reference has 5,100 of them, of which the generated table of routes has 1,670. That table was never needed, and is the next thing to move. The guarantees and known issues have 4,800.
