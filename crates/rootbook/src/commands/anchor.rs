@@ -80,7 +80,9 @@ impl Anchor {
                 "The store has no history. If ledger nodes have their disks on other machines, first copy out what was written, run `rootbook upgrade --node FOLDER --ahead` there, and then this again with --lost. If those are lost, run `rootbook restore` with a backup. For an earlier release, run `rootbook upgrade`."
             }
             (true, None) => "Start the ledger nodes.",
-            (true, Some(_)) => "Start the ledger nodes, and restart the relays and proof servers.",
+            (true, Some(_)) => {
+                "Start the ledger nodes, and restart the relays, proof servers and keepers."
+            }
         };
         let code = report.print(last_step, output)?;
         if lost {
