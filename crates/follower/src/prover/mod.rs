@@ -159,9 +159,8 @@ pub async fn run(
         let totals = prover.totals.keep(&host, accepted_totals);
         let pins = past::tend_served(&host, prover.past.clone(), settings.served);
         let link_keys = prover.tokens.keep_keys(&host);
-        let links = prover.tokens.follow_stored_setting(|| {
-            prover.store().filter(|_| prover.freshness_checker.is_out_of_touch())
-        });
+        let links =
+            prover.tokens.follow_stored_setting(|| prover.store(), &prover.freshness_checker);
         tokio::join!(catching_up, handovers, confirming, totals, pins, link_keys, links)
     };
     let answer_user = {

@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::prover::freshness::FreshnessChecker;
 use crate::prover::gate::Gate;
 
 const KEYS_FILE: &str = "link-keys";
@@ -160,12 +161,37 @@ impl Tokens {
     /// Before the first answer. A server that was down when links began to expire would honour old ones.
     /// Its relay may have been down with it, so it takes most ledger nodes' word, or else all that it can get.
     pub async fn take_later_records(&self, store: Option<HistoryStore>) {
+        if !self.hear_most_ledger_nodes().await
+            && let Some(store) = store
+        {
+            self.take(self.later_in(&store).await).await;
+        }
+    }
+
+    /// A running server that no member reaches would likewise honour old links. It reads the store only
+    /// if it is cut off, since that costs a request for each record. An idle server holds no round that
+    /// would tell it so, and a round costs a look at the anchor, so it also asks for records.
+    pub async fn follow_stored_setting(
+        &self,
+        store: impl Fn() -> Option<HistoryStore>,
+        rounds: &FreshnessChecker,
+    ) -> Infallible {
         let sync = self.transport.record_sync();
-        let take = |later: Vec<SignedRecord>| async move {
-            if !later.is_empty() {
-                let _fetched_again_each_second = sync.offers.ask(later).await;
+        loop {
+            sleep(LOOK_IN_STORE_EVERY).await;
+            let is_cut_off = rounds.is_out_of_touch() || !self.hear_most_ledger_nodes().await;
+            let Some(store) = store().filter(|_| is_cut_off) else { continue };
+            let later = self.later_in(&store).await;
+            // Any other change can wait for a member. One of a restore would shut this witness out.
+            if later.last().is_some_and(|it| it.record().links_last_ms != sync.links_last_ms()) {
+                self.take(later).await;
             }
-        };
+        }
+    }
+
+    /// Takes the later records of each ledger node and relay that answers. False if most ledger nodes do not.
+    async fn hear_most_ledger_nodes(&self) -> bool {
+        let sync = self.transport.record_sync();
         let roster = self.transport.roster();
         let mut lacking = roster.with_role(Role::Ledger).count() / 2 + 1;
         let mut answers = FuturesUnordered::new();
@@ -178,37 +204,24 @@ impl Tokens {
         }
         while let Some((role, answer)) = answers.next().await {
             let Ok(Ok(later)) = answer else { continue };
-            take(later).await;
+            self.take(later).await;
             lacking -= usize::from(role == Role::Ledger);
             if lacking == 0 {
-                return;
+                return true;
             }
         }
-        if let Some(store) = store
-            && let Ok(Ok(later)) = timeout(STORE_PATIENCE, stored_records(&store, sync.due())).await
-        {
-            take(later).await;
-        }
+        false
     }
 
-    /// A running server that no member reaches would likewise honour old links. `store_if_cut_off` gives
-    /// the store only then, since reading it costs a request for each record.
-    pub async fn follow_stored_setting(
-        &self,
-        store_if_cut_off: impl Fn() -> Option<HistoryStore>,
-    ) -> Infallible {
-        let sync = self.transport.record_sync();
-        loop {
-            sleep(LOOK_IN_STORE_EVERY).await;
-            let Some(store) = store_if_cut_off() else { continue };
-            let Ok(Ok(later)) = timeout(STORE_PATIENCE, stored_records(&store, sync.due())).await
-            else {
-                continue;
-            };
-            // Any other change can wait for a member. One of a restore would shut this witness out.
-            if later.last().is_some_and(|it| it.record().links_last_ms != sync.links_last_ms()) {
-                let _tried_again_next_time = sync.offers.ask(later).await;
-            }
+    /// Empty if the store does not answer.
+    async fn later_in(&self, store: &HistoryStore) -> Vec<SignedRecord> {
+        let later = stored_records(store, self.transport.record_sync().due());
+        timeout(STORE_PATIENCE, later).await.ok().and_then(Result::ok).unwrap_or_default()
+    }
+
+    async fn take(&self, later: Vec<SignedRecord>) {
+        if !later.is_empty() {
+            let _fetched_again_later = self.transport.record_sync().offers.ask(later).await;
         }
     }
 

@@ -129,9 +129,9 @@ fn until_the_store_has_the_setting(shell: &Shell) {
     eventually("the store has the record", || search.status().unwrap().success());
 }
 
-/// It once read the store only at its start.
+/// It once read the store only at its start, and then only after a request had found it cut off.
 #[test]
-fn a_running_proof_server_that_reaches_no_member_learns_of_the_setting_from_the_store() {
+fn an_idle_proof_server_that_reaches_no_member_learns_of_the_setting_from_the_store() {
     let shell = Shell::with_cluster(SMALL);
     std::fs::rename(shell.path("c/prover-1"), shell.path("prover-1")).unwrap();
     let config = shell.read("prover-1/node.toml").replace("\"store\"", "\"c/store\"");
@@ -143,11 +143,14 @@ fn a_running_proof_server_that_reaches_no_member_learns_of_the_setting_from_the_
     eventually("it proves", || prove(&shell, "1001 BTC", &old).code == Some(0));
 
     prover.signal(Signal::STOP);
+    let records = shell.list("prover-1").into_iter().filter(|it| it.starts_with("control-"));
+    let next_record = shell.path(&format!("prover-1/control-{}.json", records.count()));
     shell.run("links -c c --last 1hour").succeeds();
     until_the_store_has_the_setting(&shell);
     drop(others);
     prover.signal(Signal::CONT);
-    eventually("it refuses", || prove(&shell, "1001 BTC", &old).stderr.contains("no token"));
+    eventually("it saves the record unasked", || next_record.exists());
+    prove(&shell, "1001 BTC", &old).fails_with("no token");
 }
 
 /// It once took the word of its relay, which was down with it, and went only by records that it had saved.
