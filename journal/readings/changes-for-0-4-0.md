@@ -1,6 +1,6 @@
 # The last changes before 0.4.0
 
-A model that wrote none of them read every change to the product and its tests after `b6138b7c`, and tried the riskiest on real processes.
+A model that wrote none of them read every change to the product and its tests from `b6138b7c` to `112ab7cc`, and tried the riskiest on real processes.
 *New* is a release build of `ae31a8f3`, and *old* is one from before these changes. The machine's load was 40 to 170, and each figure is from one run.
 
 It found no fork, loss, wrong proof or falsely fresh answer. It found two causes of needless `stale`, one leak, and three tests that are less strict.
@@ -18,7 +18,7 @@ It found no fork, loss, wrong proof or falsely fresh answer. It found two causes
 
 **`e39485a6` left a leak on an idle proof server.** It looks in the store only after rounds of freshness have failed, and only a request begins a round.
 A server that reached the store and no member showed a balance for a link that had ended 40 s before, and went on for 9 s. `POST /v1/changes` begins no round, and was answered for over 45 s, until the ledger's leave ran out.
-Its test passed because it asks until it is refused.
+Its test passed because it asks until it is refused. `d459aea3` has an idle server ask too, with a stricter test. It was read, and not run.
 
 ## What held
 
@@ -31,8 +31,9 @@ Its test passed because it asks until it is refused.
 | `719af98e`, dropped fallbacks | `19374bec` has all four routes. | Clusters of `19374bec` and `76499c28` were upgraded a node at a time, each server after the new `can-stop`, with a batch after each and a cold start at the end. |
 | `22728d90`, spaced rounds | Only the time of a round changes. A request still waits for one that began after it. | In all the runs above. |
 | `0ab19b04`, `b798a3c3`, `0747bf16`, `fc1bd194`, `ff93a092` | Nothing found. | The last three were not in the build. |
+| `920e323d`, `fbd9db40`, `02d262a6`, `02cf4532`, `f535be64` | Nothing found. A group that fails halfway has counted only batches that are synced, and nodes that are all hindered still elect one. | None was in the build. |
 
-**Not new:** one frozen MinIO server of four stopped roots for all of 80 s, [as before](../runs/first-fixes-tested.md). With no ledger, plain writes went on after 17 s.
+**Not new:** one frozen MinIO server of four stopped roots for all of 80 s, [as before](../runs/first-fixes-tested.md). With no ledger, plain writes went on after 17 s. It is now [a known issue](../bugs/frozen-minio-server-stops-roots.md).
 
 ## Tests that changed
 
@@ -40,8 +41,10 @@ Its test passed because it asks until it is refused.
 |---|---|
 | `the_reference_is_what_the_code_makes` | **Less strict.** The page lost the flags, so the test no longer fails when a flag goes, becomes required or gets another default. |
 | `a_keeper_node_away_from_the_anchor_packs_sooner_in_an_uneven_store` | **Its limit is looser:** five sixths of the time, from three quarters. It now also checks both windows. |
-| `slow-anchor-makes-a-level-server-say-stale` | **Its control is easier:** calls of 0.1 s, from 0.3, at which it failed. No control is now near the range that the known issue gives. |
+| `slow-anchor-makes-a-level-server-say-stale` | **Its control is easier:** calls of 0.1 s, from 0.3, at which it failed. The known issue now begins at 150 ms, and not at 250. |
 | The disasters | As strict. The runbook has the same 15 commands, and each block still needs a test. |
 | `can-stop`'s case of a server with no such route | It went with the fallback. |
+| The tests of put-back anchors, and the checker's reasons | Stricter. |
+| The tests that were split into files | No count of tests and assertions fell. |
 | The other scripts of open bugs | Their verdicts have the same conditions. |
 | [The testers' patch](../runs/finds-at-0-4-0.md) | Only the two that it marks are weaker. |
