@@ -46,8 +46,8 @@ None loses data or gives a wrong answer.
 
 - While `c` has such a leftover `data/`, `anchor found` writes each ledger node's `node.toml`, but lists only the relays and proof servers as needing a copy. That the `data/` is the cause is a guess.
 - A running `spool follow` was given a new `exchange/` 2 s before `certificates retire`. Its next batch took 10 s, and it printed `no ledger node leads` though one did. In two other tries, the batch was not saved after 3 s, and was saved within 25 s.
-- The last line of `anchor found` names the relays and proof servers to restart, and leaves out the keepers. `status` then says what to do.
-- `status | head` prints `error: cannot write the result: Broken pipe`.
+- The last line of `anchor found` named the relays and proof servers to restart, and left out the keepers. That is mended in `ea8e4409`.
+- `status | head` prints `error: cannot write the result: Broken pipe`. That stays, since a result that cannot be written is a failure.
 
 ## Files as spreadsheets save them
 
