@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use rootbook_io::reached;
-use rootbook_rpc::{Peer, Role};
+use rootbook_rpc::{Peer, Role, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use crate::log::State;
@@ -164,8 +164,11 @@ async fn ask_everyone(node: &Node, members: &Members, excused: &[String], is_stu
 /// one, whose boot id differs. `None` if `peer` is silent.
 async fn take_up_roster(node: &Node, peer: &Peer, patience: Duration) -> Option<()> {
     let own = node.transport.roster_sync();
-    if let Some(text) = peer.later_roster(own.edition(), patience).await.ok()? {
-        let _refused_if_false = own.offer(text).await;
+    match peer.later_roster(own.edition(), patience).await {
+        Ok(Some(text)) => _ = own.offer(text).await,
+        Ok(None) => {}
+        // It has answered. One that was left at 0.3.0 is then named by the status, and not just awaited.
+        Err(error) => _ = error.status().filter(StatusCode::is_client_error)?,
     }
     Some(())
 }
