@@ -169,6 +169,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Freshness, evidence, columns, traces and leaves, tested on real processes](runs/first-fixes-tested.md)
 - [A MinIO of four, on separate machines](runs/minio-of-four-on-machines.md)
 - [The main job after the first changes, in turn with `76499c28`](runs/main-job-after-the-first-changes.md)
+- [The main job at 0.4.0, in turn with `76499c28` and the baseline](runs/main-job-at-0-4-0.md)
 - [Leaves and last batches, tested on real processes](runs/leaves-and-last-batches-tested.md)
 - [Kafka, the fallback and the admin key, tested on real processes](runs/kafka-fallback-and-keys-tested.md)
 - [The control record, tested on real processes](runs/control-record-tested.md)

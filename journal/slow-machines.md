@@ -133,7 +133,7 @@ With `AUDITORS=4 LINK_MBIT_S=1300`, auditors need four fifths of each link. A co
 
 ## What stands in the way, in order
 
-1. **The test of slow machines has not been run whole.** The rig has not run a slow proof server or auditor, a slow disk under any node but the leader, or 100 auditors, whose figures above are arithmetic.
+1. **The test of slow machines has not been run whole.** The rig has not run a slow proof server or auditor, a slow disk under any node but the leader, or 100 auditors. Those have [run on small books](runs/main-job-at-0-4-0.md#100-auditors-and-17-relays), but the counts of posts above are arithmetic.
 2. **A leader on slow cores** keeps the lead unless that costs a root 5 ms for 10 s, so it raises the p99 of roots by far more than a quarter.
 3. **Relays' links.** At a million changes a second a blind auditor takes 64 MB/s and an open one 50, so a relay of 200 MB/s feeds three.
 4. **A lost packet** cuts TCP's window below a batch, which then takes a round trip more for seconds. So does a batch that is larger than those before. `LOSS_PERCENT` gives the rig such a link.
