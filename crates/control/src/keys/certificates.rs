@@ -27,6 +27,8 @@ pub(super) const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
 /// Several of a node's looks at its files.
 const RELOAD_PATIENCE: Duration = Duration::from_secs(5);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+/// For a node that must sync its key files, on a disk that may be busy with batches.
+pub(super) const WRITING_PATIENCE: Duration = Duration::from_secs(20);
 const DIALLERS_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -126,7 +128,8 @@ impl Control {
             (true, true) => NextKeys::make(&folder, roster, &fresh),
             (true, false) => NextKeys::read(&folder),
             (false, _) => {
-                ask_for_keys(&self.admin_transport()?, name, makes).await.with_context(|| {
+                let transport = self.admin_transport()?;
+                ask_for_keys(&transport, name, makes, WRITING_PATIENCE).await.with_context(|| {
                     format!("{name} makes its own next key, since its folder is not here")
                 })
             }
@@ -165,8 +168,10 @@ impl Control {
             let Some(mut second) = old.second_key(&member.name) else { continue };
             if !member.role.is_auditor() {
                 let new = self.unused_key(&edition, &member.name)?.unwrap_or(member.key);
+                let is_silent = unchecked.contains(&member.name);
+                let patience = if is_silent { ANSWER_PATIENCE } else { WRITING_PATIENCE };
                 let (is_written, is_delivered) =
-                    self.put_in_use(&transport, &old, member, new).await?;
+                    self.put_in_use(&transport, &old, member, new, patience).await?;
                 if is_written && new == second {
                     second = std::mem::replace(&mut member.key, new);
                 }
@@ -189,13 +194,14 @@ impl Control {
         roster: &Roster,
         member: &Member,
         key: [u8; 32],
+        patience: Duration,
     ) -> Result<(bool, bool)> {
         let Member { name, .. } = member;
         let folder = self.folder(name);
         let is_here = self.has_key_of(name)?;
         let held = match is_here {
             true => NextKeys::read(&folder)?,
-            false => match ask_for_keys(transport, name, false).await {
+            false => match ask_for_keys(transport, name, false, patience).await {
                 Ok(held) => held,
                 Err(error) => {
                     tracing::warn!("{name} keeps its old key for now: {error:#}");
@@ -216,7 +222,7 @@ impl Control {
             certificates.key = Some(folder.key(folder::KEY)?.to_pem());
         }
         let call = transport.peer(name).post_json(Route::Certificate.path(), &certificates);
-        let sent = call.repeatable().timeout(ANSWER_PATIENCE).send().await;
+        let sent = call.repeatable().timeout(patience).send().await;
         let is_sent = sent
             .inspect_err(|error| tracing::debug!("{name} has not taken its key: {error}"))
             .is_ok();
@@ -439,9 +445,14 @@ fn is_from_no_node(error: &CallError) -> bool {
 }
 
 /// With `makes`, the server makes a next key unless the roster lists one.
-async fn ask_for_keys(transport: &Transport, name: &str, makes: bool) -> Result<NextKeys> {
+async fn ask_for_keys(
+    transport: &Transport,
+    name: &str,
+    makes: bool,
+    patience: Duration,
+) -> Result<NextKeys> {
     let call = transport.peer(name).post_json(Route::NextKey.path(), &makes).repeatable();
-    Ok(call.timeout(ANSWER_PATIENCE).json().await?)
+    Ok(call.timeout(patience).json().await?)
 }
 
 fn hosts(member: &Member) -> Result<Vec<String>> {

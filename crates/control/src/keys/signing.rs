@@ -123,7 +123,7 @@ impl Control {
         let next = NextSigningKey::new(number, &key, &self.endorsing_keys().unwrap_or_default())?;
         let deliver = async |node: Peer| {
             let call = node.post_json(Route::NextSigningKey.path(), &next).repeatable();
-            let error = call.timeout(ANSWER_PATIENCE).send().await.err()?;
+            let error = call.timeout(super::certificates::WRITING_PATIENCE).send().await.err()?;
             (!self.runs_from_here(node.name())).then(|| format!("{} ({error})", node.name()))
         };
         let nodes = self.admin_transport()?.peers(Role::Ledger);

@@ -1,6 +1,7 @@
 //! Every routine job is one command, with each node's folder out of the operator's reach.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use rootbook_admin::invitation::Token;
@@ -99,6 +100,22 @@ fn members_auditors_the_signing_key_and_all_certificates_change_under_load_and_f
         site.start(&name);
     }
     site.assert_sound();
+}
+
+/// It once had two seconds to write and sync its files, and was then taken for down.
+#[test]
+fn a_node_with_a_slow_disk_takes_its_certificate() {
+    let site = running_out_of_reach(Shell::with_cluster(SMALL));
+    let shell = &site.shell;
+    let (certificate, slowed) = (shell.path("machines/relay-1/cert.pem"), shell.path("slowed"));
+    let delay = "-e trace=/rename -e inject=/rename:delay_enter=3s";
+    let strace = format!("strace -D -f -o /dev/null {delay} -P {}", certificate.display());
+    fs::write(&slowed, format!("#!/bin/sh\nexec {strace} {THIS_BUILD} \"$@\"\n")).unwrap();
+    fs::set_permissions(&slowed, fs::Permissions::from_mode(0o755)).unwrap();
+    site.stop("relay-1", Signal::KILL);
+    site.start_with(&slowed, "relay-1", |_| {});
+    shell.wait_for_node("relay-1", "ready", None);
+    shell.run("certificates renew relay-1 -c c").succeeds();
 }
 
 #[test]
