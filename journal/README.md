@@ -192,7 +192,8 @@ These notes record each design decision: the problem, what was tried, and what f
 - [At full size, with the store](runs/full-size.md)
 - [A lost site at full size](runs/sites-at-full-size.md)
 - [The cliffs' scripts at 0.4.0](runs/cliffs-at-0-4-0.md)
-- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md), [at `3f7db251`](where-the-time-goes-3f7db251.md), [at `57a9a0c1`](where-the-time-goes-57a9a0c1.md) and [at `9cda93d5`](where-the-time-goes-9cda93d5.md)
+- [Where the time goes, at `76499c28`](where-the-time-goes-76499c28.md), [at `3f7db251`](where-the-time-goes-3f7db251.md), [at `57a9a0c1`](where-the-time-goes-57a9a0c1.md), [at `9cda93d5`](where-the-time-goes-9cda93d5.md) and [at 0.4.0](where-the-time-goes-0-4-0.md)
+- [Two hours at the brief's rate](endurance.md)
 - [The manual's figures up to `76499c28`](runs/figures-up-to-76499c28.md)
 - [A crash day and a crowd](runs/crash-day.md)
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
@@ -224,6 +225,7 @@ Older notes use names that the code has since dropped. They also cite pages of t
 
 | Then | Now |
 |---|---|
+| the crates `store` and `archive`; `feed::Archive` | `engine` and `store`; `DeltaCache` |
 | hub | feed server |
 | crown | top tree |
 | board | cosignature store |
