@@ -14,11 +14,11 @@ It found no fork, loss, wrong proof or falsely fresh answer. It found two causes
 | 150 ms, for good | 21 of 1,168 | 168 of 1,190 | Nobody might read a slot during its write for 600 ms, and a round has 500. |
 | 1.2 s, and then no time. The count is for the 25 s after that. | 1 of 1,146 | 139 of 1,195 | The waits went by the median of five reads that lie 4.3 s apart, so they stayed long for 13 s. |
 
-`cbcd529f` bounds both waits. It was read, and not run on real processes. With five ledger nodes and calls of 200 ms, the old build too had 9% stale.
+`cbcd529f` bounds both waits. [A later run](#a-second-reader) found that it mends only the second row. With five ledger nodes and calls of 200 ms, the old build too had 9% stale.
 
 **`e39485a6` left a leak on an idle proof server.** It looks in the store only after rounds of freshness have failed, and only a request begins a round.
 A server that reached the store and no member showed a balance for a link that had ended 40 s before, and went on for 9 s. `POST /v1/changes` begins no round, and was answered for over 45 s, until the ledger's leave ran out.
-Its test passed because it asks until it is refused. `d459aea3` has an idle server ask too, with a stricter test. It was read, and not run.
+Its test passed because it asks until it is refused. `d459aea3` has an idle server ask too, with a stricter test. A later run found the leak gone.
 
 ## What held
 
@@ -47,4 +47,34 @@ Its test passed because it asks until it is refused. `d459aea3` has an idle serv
 | The tests of put-back anchors, and the checker's reasons | Stricter. |
 | The tests that were split into files | No count of tests and assertions fell. |
 | The other scripts of open bugs | Their verdicts have the same conditions. |
-| [The testers' patch](../runs/finds-at-0-4-0.md) | Only the two that it marks are weaker. |
+| [The testers' patch](../runs/finds-at-0-4-0.md) | The two that it marks are weaker, and a second reader found a third. |
+
+## A second reader
+
+Another model, which wrote none of this either, ran the fixes on a lightly optimised test build of `ac0b7192`, at a load of 35 to 100, and read the changed tests again.
+
+**A steadily slow MinIO still makes more proofs stale than before `a9421af5`.** The set-up is that of the first table. Counts are of the last 25 s of each run, and no answer was falsely fresh.
+
+| Each call takes | Stale at `ac0b7192` | For comparison |
+|---|--:|---|
+| 1.2 s, and then no time | 0 of 1,220 | 139 of 1,195 before `cbcd529f`. **Fixed.** |
+| 150 ms, in two runs | **130 of 1,223, and 131 of 1,227** | 168 of 1,190 before `cbcd529f`. A release build of `ebda8326`, beside the second run, had 0 of 1,227. |
+| 125 ms | 39 of 1,228 | |
+| 100 ms | 0 of 1,227 | |
+
+So needless `stale` begins between 100 and 125 ms. In each of those three runs it began 12 s after the delay, which fits the waits growing with the median read. The cause was not traced further.
+
+**Two other fixes hold.** The idle proof server refused an ended link at the first request, and at all seven after it. An open batch now heeds `rootbook-flows`: it saved the true deposit, and rejected the batch that left it out.
+
+| Test | Verdict |
+|---|---|
+| `members/interrupted-removal-cannot-be-repeated` | **Weaker.** The fourth try passes though the member was shut out before any repeat, and the repeat's exit code is never judged. `a_removal_that_reached_only_the_exchanges_folder_can_be_repeated` makes the old state by hand, and does judge it. |
+| `field/crowd-on-a-pinned-batch-is-turned-away` | **Weaker:** it now tests `pin --serve`, and a plain pin still turns a crowd away. The finding would accept a manual that gives the rate, and the operator's guide does. |
+| `known-followers/replaced-auditor-lets-two-histories-verify` | **Weaker, and not marked.** Its mend, from the earlier patch, revokes with `--last-batch 1`. That alone voids the first receipt, so the script is right wherever the newcomer counts from. With `--last-batch 2` it asks its question, and was right too: the second history got no receipt. |
+| The rest of that patch | As strict, by reading. Dismissing the notice of a copied anchor takes a guard away, which makes a fork easier. |
+| The idle proof server's test, in `d459aea3` | Stricter. It waits for the record with no request, and then the first request must be refused. |
+| The four mended scripts of `874da681` | Their verdicts have the same conditions. Each was run, and showed its own fault, and each control was right. The slow anchor's control is easier, as above, and it needs 5 batches where it needed 11. |
+| The generator's rule, in `b798a3c3` | Its checks are as strict: a request is timed from when it was due, and one with no answer counts at the full patience. **Its times beside a slow server are kinder.** All its users share what one has learnt, as behind a balancer, while each new client would wait 400 ms before it turned. So they cannot be compared with earlier runs as if only the servers had changed. |
+| `a_node_with_a_slow_disk_takes_its_certificate`, in `8722809e` | It can fail. Its recipe made `certificates renew` exit 1 on `ac0b7192`, and without the delay it exited 0. It does not assert that the delay happened, and covers neither `add` nor the signing key. |
+
+`8722809e` changes only time-outs, of calls that are safe to repeat. It was read, and not run. Its cost is that `certificates add` and `signing-key add` wait 20 s for a silent node, where they waited 2 and 3.
