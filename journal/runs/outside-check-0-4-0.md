@@ -1,7 +1,7 @@
 # 0.4.0, checked from outside
 
 A model that wrote none of the product recorded what clients sent and got while real processes failed, and held each record to [the promises](../promises.md).
-The program was a release build of `ebda8326`, which is from before the crates were renamed and before the last fixes. **The check must be repeated on the final code.**
+The program was a release build of `ebda8326`, which is from before the crates were renamed and before the last fixes. [A repeat after those fixes](#the-repeat) passed all nine of its runs.
 
 **No run showed a second header, a lost batch, a wrong root or a wrong proof.** There were two new faults. Seven of 33 runs failed: one on each of those, two through the recorder, and three that did not recover in time on a starved machine.
 
@@ -96,6 +96,36 @@ Another 860 submits were cut short or left behind a rejection, and none applied.
 - Ledger nodes with a folder store exited seven times as they started, because a sync of that store was made to fail. They started once that was over.
 - A worker ran on for 12 s after its `data/` was removed.
 - A ready proof server gave one 503 for a key range whose holders did not answer, and `prove` once gave the batch before the newest.
+
+## The repeat
+
+Another model ran the recorder's last form once more, with new seeds, on a lightly optimised test build of `ac0b7192`. That is the final code but for the longer time-outs of `8722809e`.
+The runs went three at a time on 16 cores, at a load of 35 to 100, and took 539 s. **All nine passed,** and the checker objected to all 24 lies.
+
+| Seed | Anchor | Aim | Faults | Batches | Proofs | Proofs unanswered | Submits `unknown` |
+|---|---|---|--:|--:|--:|--:|--:|
+| 97301 | Folder | Kafka, links | 54 | 119 | 2,854 | 74 | 20 |
+| 97302 | etcd | restores | 44 | 522 | 5,224 | 82 | 253 |
+| 97303 | MinIO | restores | 16 | 135 | 3,196 | 0 | 30 |
+| 97304 | MinIO | members | 64 | 262 | 2,902 | 116 | 168 |
+| 97305 | Folder | restores | 33 | 73 | 2,518 | 474 | 16 |
+| 97306 | etcd | ranges | 48 | 288 | 7,667 | 15 | 11 |
+| 97307 | etcd | early slots | 35 | 133 | 3,264 | 0 | 20 |
+| 97308 | MinIO | early slots | 32 | 210 | 3,284 | 2 | 54 |
+| 97309 | MinIO | auditors, expiry | 53 | 295 | 2,661 | 129 | 266 |
+| All | | | 379 | 2,037 | 33,570 | 892 | 838 |
+
+They had four restores, and three power cuts between an early slot and its release. The first fault is fixed: its script now gets both batches right. The second did not arise, and its script was not run.
+
+| Request | Answered | Refused for now | No answer |
+|---|--:|--:|--:|
+| Proofs | 33,570, of which 8,779 said `stale`; and 74 rightly got 410 | 301 got 503, and 598 got 404 | 892 |
+| Submits | 1,255 saved and 439 rejected | | 838 `unknown` |
+| `outcome` | 679 | | 17 |
+| Receipts | 2,068 | 49 failed, for any cause | |
+
+These are counted as above. Another 215 submits were cut short or left behind a rejection, and none applied. No proof said `stale` in a calm.
+In the two runs with a folder store, ledger nodes exited 28 times on an error that the recorder gave to that store's syncs, and every calm brought them back. One `stream` exited 2 because a restore had replaced the exchange's key.
 
 ## Not checked
 
