@@ -1,6 +1,6 @@
 # `certificates add` dropped a key that was in use
 
-**Found by** the simulator, with seed 9501727 and `--ranges`, at `40c06da4`.
+**Found by** the simulator, with seed 9501727 and `--ranges`, at `b6138b7c`.
 
 **How it showed:** `certificates use` was interrupted, and the operator began again with `certificates add`. A ledger node then stopped with "the roster lists another key", and would not start.
 

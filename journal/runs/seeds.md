@@ -96,3 +96,24 @@ Of 363 scripts, 328 gave the right result, 6 a fault, and 29 no verdict. Of the 
 
 Of 363 scripts, 329 gave the right result, 5 a fault, and 29 no verdict. Of their controls, 337 were right, 2 gave a fault, and 24 no verdict. MinIO's power cut is now right, and the other 34 are those above.
 Of 28 copies with a changed set-up, 25 are right. `late-no-data-node-never-starts`, `moved-store-is-never-synced` and `replaced-auditor-lets-two-histories-verify` still have no verdict.
+
+## 3,715 more, for 0.4.0
+
+Of 9500000 to 9504999, 3,715 ran once each before the time was up: all to 9503502, and 212 of the next 500. **That is short of the 5,000 that were planned.**
+The first 3,252 ran at `b6138b7c`, and only the last 463 on the final code, `ac0b7192`. A model that wrote none of the product ran them, apart from two small fixes in the final code.
+
+Of every 500, the first 220 were plain. Then came 75 each with `--ranges`, `--workers` and `--members`, 32 with `--limits`, 17 with `--history` and 6 with `--spans`.
+Those that passed had 136,885 faults, 90,515 batches, 860,493 proofs and 587 restores. In 44 there was a second header that [nobody could have prevented](../strict-checks.md#second-headers-and-lost-disks), after the anchor and most ledger disks were lost.
+
+Six failed, three of them among the 45 with `--spans`. None showed a wrong answer, an unexcused second header or a lost batch.
+
+| Seed | Cause | At `ac0b7192` |
+|---|---|---|
+| 9501727, `--ranges` | **Product, new:** [`certificates add` dropped a key that was in use](../bugs/certificates-add-drops-a-key-in-use.md). | Fixed, and passes |
+| 9503995, `--spans` | **Not known, and may be the product's.** `backup --verify` says that the backup can restore its batch, but lacks the manifest of the large block at 65, of which the store had no sound copy. The check allows that only for a wounded object, after a run that failed. So either a run succeeded without it, or no fault explains the loss. It failed in the last minute, and was not replayed. | **Fails** |
+| 9501267, `--ranges` | Like 9000136: a harmed anchor, requests of up to 100 ms, and a command that is interrupted after 30 s. The ledger is back at 62 s, and an auditor is one batch behind when the time ends. | **Fails** |
+| 9501997, `--spans` | The check, by reading. A part of a small block was lost, and a large block then replaced that block. The check wants it mended or swept within 75 s, but with a retention of a day the sweep waits 10 minutes for readers. No excuse was added. | Passes, by another course |
+| 9503994, `--spans` | The same complaint. It was not replayed. | **Fails** |
+| 9502387, `--members` | The simulated operator. It starts a relay whose `relay add` it has interrupted, and never repeats that command, so the folder has no roster. With a folder anchor, the restored ledger waits for that relay. On real processes, a repeat completed the folder after each of 22 kills, one at each rename in turn. | Passes, by another course |
+
+Seeds take another course when any timing changes, so a pass on later code shows little. The fix has a test of its own.
