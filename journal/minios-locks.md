@@ -94,6 +94,7 @@ My first guess, that the followers' writes were the cause, was wrong by itself: 
 So each node now times its reads of a MinIO. Followers give way from when a slot is due, and for 16 reads' time. The writer's own node looks after four, and begins a look at most twice in one read's time. Only a writer repeats a call, and not after 300 ms.
 A reviewer then found two costs. With every call at 150 ms, 15% of proofs were stale, against 1 to 2% before. And after a slow spell, 17% stayed stale for 13 s.
 So the writer's node now looks within 250 ms whatever a read takes, and one quick read ends a slow spell. The table is from before that.
+That mended the second cost, with none of 1,220 stale. **It did not mend the first:** at a steady 150 ms, 11% are still stale, at 125 ms 3%, and at 100 ms none. A proof that comes during a write waits for it, and roots were put first.
 Where a read takes under 10 ms the old times still apply. Other anchors are as they were.
 
 **That halves the calls and ends the storm, but such a MinIO still makes roots late.** A slot is three calls in turn, and a tag still sleeps on its own lock. When one machine's calls took 1 to 2 s, no ledger node could sync the last slot, and none started until it was replaced. On machines like these, keep the anchor in etcd.

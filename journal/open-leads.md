@@ -2,7 +2,7 @@
 
 None of these has a script on real processes, so none is among [the known issues](../docs/known-issues.md). Models noted them while they tested or fixed other bugs.
 
-In [the latest seeds](runs/seeds.md#3715-more-for-040), a backup once lacked a large block's manifest, for no known cause. Three of [those before](runs/seeds.md#five-thousand-more-at-67ee8fe5) may show a fork or a loss: a second header after everything went back to a snapshot, and twice a batch 0 with no receipt. Five more do not recover in time.
+Three of [the earlier seeds](runs/seeds.md#five-thousand-more-at-67ee8fe5) may show a fork or a loss: a second header after everything went back to a snapshot, and twice a batch 0 with no receipt. Five more do not recover in time.
 
 | Lead on availability | Ground |
 |---|---|

@@ -125,7 +125,7 @@ Batches had 500,000 uniform changes and were streamed. There were four proof ser
 | Keeper | | | **No.** Small blocks were 10 to 43 s behind for ten minutes, and 480 s near the end |
 
 - **Ledger nodes have no slack.** They need 5.5 of eight cores, so one whose host takes more than two falls behind. When the leader was killed, the majority needed such a node, and roots were up to 20 s late for three minutes. Nearly all failed proofs were then.
-- **Keepers wait for the store.** Each used a sixth of a core and read 36 MB/s, with its window at 38 reads or more. They packed the medium block too. Three minutes after the load, the oldest missing block was 650 s old.
+- **Keepers wait for the store.** Each used a sixth of a core and read 36 MB/s, with its window at 38 reads or more. They packed the medium block too. Ten minutes after the load, the oldest missing block was still 535 s old. So even an idle store gave a small block only about as fast as the flood had filled one.
 - A first attempt asked for proofs from another machine, whose generator could not keep its model of the books up to date. It was stopped after 140 s.
 
 ## Method

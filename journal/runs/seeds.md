@@ -110,7 +110,7 @@ Six failed, three of them among the 45 with `--spans`. None showed a wrong answe
 | Seed | Cause | At `ac0b7192` |
 |---|---|---|
 | 9501727, `--ranges` | **Product, new:** [`certificates add` dropped a key that was in use](../bugs/certificates-add-drops-a-key-in-use.md). | Fixed, and passes |
-| 9503995, `--spans` | **Not known, and may be the product's.** `backup --verify` says that the backup can restore its batch, but lacks the manifest of the large block at 65, of which the store had no sound copy. The check allows that only for a wounded object, after a run that failed. So either a run succeeded without it, or no fault explains the loss. It failed in the last minute, and was not replayed. | **Fails** |
+| 9503995, `--spans` | **Not known, and may be the product's.** `backup --verify` says that the backup can restore its batch, but lacks the manifest of the large block at 65, of which the store had no sound copy. The check allows that only for a wounded object, after a run that failed. So either a run succeeded without it, or no fault explains the loss. A replay showed that the simulator had flipped a bit in a part of that very block, beyond mending, and that the first run failed and said so. A later run seems to have succeeded, and `--verify` names the manifest and not the part. It is a known issue. | **Fails** |
 | 9501267, `--ranges` | Like 9000136: a harmed anchor, requests of up to 100 ms, and a command that is interrupted after 30 s. The ledger is back at 62 s, and an auditor is one batch behind when the time ends. | **Fails** |
 | 9501997, `--spans` | The check, by reading. A part of a small block was lost, and a large block then replaced that block. The check wants it mended or swept within 75 s, but with a retention of a day the sweep waits 10 minutes for readers. No excuse was added. | Passes, by another course |
 | 9503994, `--spans` | The same complaint. It was not replayed. | **Fails** |
