@@ -31,8 +31,9 @@ One machine cannot answer it: nothing else may load the machines, and each role'
 
 These are coincidences in time, and no case was repeated on calm hosts. The short spans also make more packing than usual, and a snapshot every four minutes.
 
-Two things were seen and not traced.
+Three things were seen and not traced.
 
+- `restore --drill` afterwards read that store at 2 MB/s, and was stopped after six minutes. So nothing showed that the store was whole, beyond the statements that verified.
 - One auditor's disk grew by 1.3 GB between minutes 75 and 110, and then stayed.
 - One ledger node found that the store lacked batch 6,144, and wrote it again from its cache. That batch was 18 minutes old, and so past the retention. Several nodes were tending the store by then, so I take it that another had just swept it.
 
