@@ -93,6 +93,18 @@ impl Auditor {
         self.first_batch().is_none_or(|first| first <= batch)
             && self.last_batch.is_none_or(|last| batch <= last)
     }
+
+    /// The first batch that it counts for, or counted for before it was postponed.
+    pub fn earliest_batch(&self) -> BatchNumber {
+        let terms = self.earlier_terms().filter(|term| term.first <= term.last);
+        terms.map(|term| term.first).fold(self.first_batch().unwrap_or_default(), Ord::min)
+    }
+
+    /// Whether this trust file or an earlier one counts it. None does after its last batch.
+    pub fn ever_counts_at(&self, batch: BatchNumber) -> bool {
+        self.counts_at(batch)
+            || (self.earliest_batch() <= batch && self.last_batch.is_none_or(|last| batch <= last))
+    }
 }
 
 fn group_with(prefix: &str, batch: BatchNumber) -> String {

@@ -119,14 +119,26 @@ impl Trust {
 
     /// Whose cosignature this is, going by its key and batch alone.
     pub fn auditor_of(&self, cosignature: &Cosignature) -> Option<&Auditor> {
-        let auditor = self.auditors.iter().find(|auditor| auditor.key == cosignature.auditor)?;
-        auditor.counts_at(cosignature.batch).then_some(auditor)
+        self.listed(cosignature.auditor).filter(|auditor| auditor.counts_at(cosignature.batch))
+    }
+
+    /// Whether a receipt may need it, under this file or an earlier one. Servers keep and give all such.
+    pub fn ever_counts(&self, cosignature: &Cosignature) -> bool {
+        self.listed(cosignature.auditor).is_some_and(|it| it.ever_counts_at(cosignature.batch))
     }
 
     /// The first batch that this auditor's key may cosign.
     pub fn first_batch_of(&self, key: PublicKey) -> BatchNumber {
-        let listed = self.auditors.iter().find(|auditor| auditor.key == key);
-        listed.and_then(Auditor::first_batch).unwrap_or(BatchNumber::GENESIS)
+        self.listed(key).and_then(Auditor::first_batch).unwrap_or(BatchNumber::GENESIS)
+    }
+
+    /// The same under this file or any earlier one.
+    pub fn earliest_batch_of(&self, key: PublicKey) -> BatchNumber {
+        self.listed(key).map_or(BatchNumber::GENESIS, Auditor::earliest_batch)
+    }
+
+    fn listed(&self, key: PublicKey) -> Option<&Auditor> {
+        self.auditors.iter().find(|auditor| auditor.key == key)
     }
 
     /// Checks every signature, then that there are enough.

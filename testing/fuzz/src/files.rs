@@ -231,7 +231,7 @@ pub const COSIGNATURE_STORE: Target = Target {
             block_on(CosignatureStore::open(&Host::inline(disk), live_trust(), settings)).unwrap();
         let (header, trust) = (CHAIN[1].published.header(), &crate::chain::TRUST);
         let kept = cosignature_store.cosignatures(header);
-        assert!(kept.iter().all(|one| one.is_about(header) && trust.auditor_of(one).is_some()));
+        assert!(kept.iter().all(|one| one.is_about(header) && trust.ever_counts(one)));
         !kept.is_empty()
     },
 };

@@ -29,7 +29,7 @@ impl CosignatureStore {
         }
         let (first, rest) = servers.split_at(COSIGNATURE_COPIES - 1);
         let is_lacking =
-            |it: &Auditor| it.counts_at(batch) && kept.iter().all(|one| one.auditor != it.key);
+            |it: &Auditor| it.ever_counts_at(batch) && kept.iter().all(|one| one.auditor != it.key);
         if !rest.contains(&transport.name()) || !self.trust().auditors.iter().any(is_lacking) {
             return;
         }

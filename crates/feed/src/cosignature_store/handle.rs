@@ -116,7 +116,7 @@ impl CosignatureStore {
             beside.as_ref().map_or(BatchNumber::GENESIS, |it| it.oldest_wanted(&settings));
         let is_kept = |one: &Cosignature| {
             let trust = trust.borrow();
-            trust.auditor_of(one).is_some() || (beside.is_some() && is_unlisted(&trust, one))
+            trust.ever_counts(one) || (beside.is_some() && is_unlisted(&trust, one))
         };
         // The log does not say which were seen in the store, so all are looked for again.
         let room =
@@ -186,11 +186,10 @@ impl CosignatureStore {
     ) -> Result<(), Unaccepted> {
         let trust = self.0.trust.borrow().clone();
         // An auditor need not know of its first batch, and would post these again if refused.
-        cosignatures.retain(|one| one.batch >= trust.first_batch_of(one.auditor));
+        cosignatures.retain(|one| one.batch >= trust.earliest_batch_of(one.auditor));
         let offered = cosignatures.len();
         cosignatures.retain(|one| {
-            trust.auditor_of(one).is_some()
-                || (poster == Some(one.auditor) && is_unlisted(&trust, one))
+            trust.ever_counts(one) || (poster == Some(one.auditor) && is_unlisted(&trust, one))
         });
         let mut outcome =
             if cosignatures.len() == offered { Ok(()) } else { Err(Unaccepted::Stranger) };
@@ -243,11 +242,11 @@ impl CosignatureStore {
         failure.map_or(Ok(()), |failure| Err(io::Error::other(failure)))
     }
 
-    /// The cosignatures of exactly this header, by auditors who are enrolled now.
+    /// The cosignatures of exactly this header, that any trust file counts.
     pub fn cosignatures(&self, header: &Header) -> Vec<Cosignature> {
         let (trust, hash) = (self.0.trust.borrow().clone(), header.hash());
         let counts = |one: &&Cosignature| {
-            one.header == hash && one.slices.fits(header.slicing) && trust.auditor_of(one).is_some()
+            one.header == hash && one.slices.fits(header.slicing) && trust.ever_counts(one)
         };
         self.0.held.lock().window.of_batch(header.batch).filter(counts).copied().collect()
     }

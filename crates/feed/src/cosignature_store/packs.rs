@@ -131,7 +131,7 @@ impl CosignatureStore {
         batches: RangeInclusive<BatchNumber>,
     ) -> Result<Vec<RangeInclusive<BatchNumber>>, Refusal> {
         let Some(beside) = &self.0.beside else { return Ok(Vec::new()) };
-        let from = self.trust().first_batch_of(cosigner.auditor).max(*batches.start());
+        let from = self.trust().earliest_batch_of(cosigner.auditor).max(*batches.start());
         let known = beside.history.last_known().zip(beside.head());
         let held = self.0.held.lock();
         let Some((kept, head)) = known.filter(|_| held.packed.known_from < BatchNumber::MAX) else {
@@ -243,7 +243,7 @@ impl CosignatureStore {
             let is_admitted =
                 || roster.with_key(&one.auditor.0).is_some_and(|it| it.role.is_auditor());
             is_kept(&kept, one.batch)
-                && (trust.auditor_of(one).is_some() || (is_unlisted(&trust, one) && is_admitted()))
+                && (trust.ever_counts(one) || (is_unlisted(&trust, one) && is_admitted()))
         }
     }
 

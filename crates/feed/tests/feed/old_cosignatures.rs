@@ -667,3 +667,27 @@ async fn auditors_are_asked_for_what_a_held_batch_below_the_floor_has_lost() {
         assert_eq!(site.gaps().await, []);
     }
 }
+
+/// A later revocation can postpone a key past batches that it has cosigned. Their receipts still need it.
+#[tokio::test(start_paused = true)]
+async fn a_postponed_key_is_kept_stored_and_streamed_for_the_batches_that_it_counted_for() {
+    let mut site = Site::new(BatchNumber(200)).await;
+    site.post(batches(10..=99)).await.unwrap();
+    site.cluster.trust.send_modify(|trust| {
+        let key = auditor_key(1).public();
+        let listed = Arc::make_mut(trust).auditors.iter_mut().find(|it| it.key == key).unwrap();
+        listed.groups = vec!["from-batch-201".into(), "counted-5-to-150-toward-1".into()];
+    });
+    site.restart_after_a_power_cut().await;
+    site.assert_keeps(batches(10..=99)).await;
+    assert_eq!(site.gaps().await, [5..=9, 100..=200].map(batches));
+
+    site.post(batches(0..=200)).await.unwrap();
+    site.collect_for_a_while().await;
+    site.lose_the_disk().await;
+    site.assert_keeps(batches(5..=200)).await;
+    site.assert_streams(BatchNumber(200)).await;
+    // Verifiers of 0.3.0 know of no first batch, and would count this one.
+    let relay = site.cluster.peer("prover-1", "relay-1");
+    assert_eq!(cosignatures_of(&relay, BatchNumber(4)).await.unwrap(), []);
+}

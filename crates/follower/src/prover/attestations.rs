@@ -71,7 +71,7 @@ fn would_not_last(attested: &Attested, own: &Trust, announced: &Trust) -> bool {
     let terms =
         |trust: &Trust| Vec::from_iter(trust.auditors.iter().flat_map(Auditor::earlier_terms));
     let passes = |trust: &Trust| trust.count_cosigners(header, &attested.cosignatures).is_ok();
-    if own.require == announced.require || !passes(own) || passes(announced) {
+    if !passes(own) || passes(announced) {
         return false;
     }
     let known = terms(own);

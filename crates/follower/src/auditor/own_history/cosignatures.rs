@@ -130,7 +130,7 @@ impl OwnHistory {
         let trust = self.auditor.trust.borrow().clone();
         offered.found.retain(|one| {
             let is_kept = one.batch <= last && kept.policy.run_of(one.batch).is_some();
-            is_kept && !held.contains(one) && trust.auditor_of(one).is_some() && one.is_signed()
+            is_kept && !held.contains(one) && trust.ever_counts(one) && one.is_signed()
         });
         kept.store.put_cosignatures(&offered.found).await?;
         Ok(offered.doubt.is_none())

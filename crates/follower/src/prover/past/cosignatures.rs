@@ -34,9 +34,7 @@ impl Past {
         let mut read =
             self.policy.history().unfounded(header.slicing).cosignatures(header.batch).await;
         let trust = self.trust.borrow().clone();
-        read.found.retain(|one| {
-            one.is_about(header) && trust.auditor_of(one).is_some() && one.is_signed()
-        });
+        read.found.retain(|one| one.is_about(header) && trust.ever_counts(one) && one.is_signed());
         let doubt = read.doubt.map(|error| self.unreadable(error));
         let cosigned = Cosigned { checked: read.found, doubt };
         self.cosignatures.put(header.batch, (asked, cosigned.clone()), 1);

@@ -5,7 +5,7 @@ use rootbook_rpc::Refusal;
 
 #[derive(Clone)]
 pub struct Cosigned {
-    /// Of exactly one header, by auditors who are enrolled.
+    /// Of exactly one header, and counted by some trust file.
     pub checked: Vec<Cosignature>,
     /// Set if the store may have more, which it could not give.
     pub doubt: Option<Refusal>,

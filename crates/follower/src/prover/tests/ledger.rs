@@ -92,6 +92,7 @@ pub struct Switches {
 pub struct Ledger {
     pub network: Arc<FreePorts>,
     pub trust: LiveTrust,
+    pub trust_file: watch::Sender<Arc<Trust>>,
     pub switches: Arc<Switches>,
     pub headers: Vec<Header>,
     pub store: MemoryStore,
@@ -118,7 +119,8 @@ impl Ledger {
             groups: Vec::new(),
             last_batch: None,
         };
-        let trust = watch::channel(Arc::new(Trust::new(LEDGER, key(0).public(), vec![auditor]))).1;
+        let (trust_file, trust) =
+            watch::channel(Arc::new(Trust::new(LEDGER, key(0).public(), vec![auditor])));
         let host = Host::inline(MemoryDisk::new());
         let genesis = batch(None, 0, 0);
         DeltaCache::found(&*host.disk, (*genesis.published).clone(), assets()).unwrap();
@@ -181,6 +183,7 @@ impl Ledger {
         Self {
             network,
             trust,
+            trust_file,
             switches,
             headers,
             store,

@@ -81,6 +81,31 @@ async fn a_past_check_waits_for_cosignatures_and_takes_no_damage_for_their_absen
     assert_eq!(statuses(&running, 6).await, [200, 503]);
 }
 
+/// Revoking one auditor can postpone another, whose cosignatures were then no longer given.
+#[tokio::test]
+async fn a_postponed_auditors_cosignatures_are_given_for_an_earlier_trust_file() {
+    let ledger = ledger_at(110).await;
+    let earlier = ledger.trust.borrow().clone();
+    let old = Cosignature::new(
+        &ledger.headers[5],
+        Form::Open,
+        slicing().all(),
+        BatchNumber(0),
+        &key(100),
+    );
+    ledger.history.unfounded(slicing()).put_cosignatures(&[old]).await.unwrap();
+    ledger.cosign(110).await;
+    ledger.trust_file.send_modify(|trust| {
+        let groups = ["from-batch-111", "counted-0-to-110-toward-1,1-open"];
+        Arc::make_mut(trust).auditors[0].groups = groups.map(Into::into).into();
+    });
+    let Running { server, .. } = Running::start(&ledger, patient()).await;
+    for batch in [5, 110].map(BatchNumber) {
+        let given = async || server.root(Some(batch), 0, Duration::ZERO).await.unwrap();
+        eventually(async || earlier.check(&given().await).ok()).await;
+    }
+}
+
 /// The two other proof servers of the roster never run.
 #[tokio::test]
 async fn only_the_policy_ends_a_batch_and_dead_proof_servers_change_nothing() {
