@@ -26,7 +26,7 @@ The seal is SIV on HMAC-SHA256, which all three issuers had already. It needs no
 ## The time
 
 A token has its time of issue, and the control record has how long that lasts. So an issuer needs no setting, and a shorter time ends the links that are out.
-A longer one brings them back, so it is a weakening, and can be set to need two people. A token from over a minute ahead is refused, or an issuer with a wrong clock would make long ones.
+A longer one is a weakening, and can be set to need two people. It used to bring them back, [and no longer does](link-ages.md). A token from over a minute ahead is refused, or an issuer with a wrong clock would make long ones.
 
 A proof server that was down during the change would honour old links until its next question about the roster. So it asks for later records before its first answer.
 One that reaches neither the store nor any member with the change goes on as it was, and `links` names it. That is [an open bug](bugs/cut-off-proof-server-honours-ended-links.md).
@@ -68,7 +68,6 @@ The target was a tenth. The difference is no larger than that between runs. A to
 - A leaked secret is for ever. So is what a thief has read, and an open auditor or a proof server still sees the balance behind any tag that it is told.
 - A thief of the web tier's password gets any account's link until the password changes. The link service has no limit on its rate.
 - No single link can be withdrawn early. Shortening the time ends them all.
-- The clock of a proof server that is set back honours links for that much longer.
 
 ## Rare cases and details
 

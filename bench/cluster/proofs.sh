@@ -79,5 +79,5 @@ for name in "$@"; do
             + " failed \(.failed_proofs + .errors) wrong \(.wrong)")
         + (.[1] | " root \(times("published")) cosigned \(times("cosigned"))")' \
         "$scratch/proofs" "$scratch/batches"
-    if [[ $name == tokens* ]]; then "$rootbook" links -c "$cluster" --last forever >/dev/null; fi
+    if [[ $name == tokens* ]]; then "$rootbook" links -c "$cluster" --last forever --revive-ended >/dev/null; fi
 done

@@ -23,6 +23,15 @@ test("a server that is silent is passed over, and one that lies is not", async (
   assert.equal(await visit.press("Try again"), "Your balance is in the books");
 });
 
+test("one server's word that a link has expired is not the last, since its clock may be wrong", async (t) => {
+  const visit = await Visit.begin(t, browser, PHONE);
+  await visit.page.route(`${cluster.url}v1/checks?*`, (route) => route.fulfill({ status: 401, body: "expired" }));
+  assert.equal(await visit.open(link), "Your balance is in the books");
+  await visit.page.route(`${cluster.urls[1]}**`, (route) => route.abort());
+  await visit.press("Check again");
+  assert.equal(await visit.failure(), "expired link");
+});
+
 // It stops a node, so it comes last.
 test("an open page and a saved one turn to the other server, and take no trust file from it", async (t) => {
   const open = await Visit.begin(t, browser, PHONE);

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rootbook_protocol::Token;
-use rootbook_rpc::{Peer, Role, StatusCode};
+use rootbook_rpc::{Peer, Role, StatusCode, ledger_time};
 
 use crate::Control;
 
@@ -19,8 +19,11 @@ impl Control {
         Ok(self.records().newest()?.and_then(|newest| newest.record().links_last_ms))
     }
 
-    /// A step for [`Self::change`]. It counts for links that are already out, too.
-    pub async fn set_links_last_ms(&self, last_ms: Option<u64>) -> Result<()> {
+    /// A step for [`Self::change`]. It counts for links that are already out, unless they have ended.
+    ///
+    /// Links that last for ever need no token, so nothing tells an ended one from a new one. The caller
+    /// must say that it `may_revive` them.
+    pub async fn set_links_last_ms(&self, last_ms: Option<u64>, may_revive: bool) -> Result<()> {
         if let Some(ms) = last_ms {
             ensure!(
                 (SHORTEST_MS..=Token::LONGEST_DAYS * Token::DAY_MS).contains(&ms),
@@ -31,7 +34,25 @@ impl Control {
         }
         let _alone = self.begin_change()?;
         let mut draft = self.draft(&self.roster()?, &self.trust()?)?;
-        draft.record.links_last_ms = last_ms;
+        let record = &mut draft.record;
+        match (record.links_last_ms, last_ms) {
+            (Some(_), None) => ensure!(
+                may_revive,
+                "nothing is changed: if links last for ever, every link that has ended works again, \
+                 a leaked one too. Give a long time instead, such as 365days, or add --revive-ended"
+            ),
+            (Some(before), Some(after)) if before < after => {
+                // Not by this machine's clock, which could end links that are yet to be issued.
+                let now = ledger_time(&self.transport()?, ANSWER_PATIENCE).await.context(
+                    "nothing is changed: most ledger nodes must run this release and tell their \
+                     time, so that the links that have ended stay so",
+                )?;
+                record.links_ended_ms =
+                    record.links_ended_ms.max(Some(now.now_ms().saturating_sub(before)));
+            }
+            _ => {}
+        }
+        record.links_last_ms = last_ms;
         self.enact(draft).await
     }
 

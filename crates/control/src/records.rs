@@ -42,7 +42,7 @@ impl Draft {
         Ok(edition.says_the_same_as(&recorded)
             && (&old.trust, &old.authorities) == (&new.trust, &new.authorities)
             && (&old.signers, old.needs_two) == (&new.signers, new.needs_two)
-            && old.links_last_ms == new.links_last_ms
+            && (old.links_last_ms, old.links_ended_ms) == (new.links_last_ms, new.links_ended_ms)
             && old.unmarked == new.unmarked
             && new.order.is_none_or(|order| old.order == Some(order))
             && rules_of(Some(newest)) == self.rules)
@@ -123,6 +123,7 @@ impl Control {
             handover: None,
             order: None,
             links_last_ms: before.and_then(|it| it.links_last_ms),
+            links_ended_ms: before.and_then(|it| it.links_ended_ms),
             needs_two: before.is_some_and(|it| it.needs_two),
             rules: Digest::ZERO,
         };

@@ -51,6 +51,9 @@ pub struct ControlRecord {
     /// Turn it on once users get their links at each sign-in. See `journal/expiring-links.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub links_last_ms: Option<u64>,
+    /// Links that were issued up to this time had ended when links were last made to last longer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub links_ended_ms: Option<u64>,
     /// Who may sign the next record.
     pub signers: Vec<Signer>,
     /// Whether a [`Weakening`] needs two of them, so that one stolen key or one mistake cannot make it. It

@@ -34,6 +34,7 @@ mod control_record;
 mod guarded;
 mod hang_up;
 mod idle;
+mod ledger_time;
 mod metered;
 pub mod newest;
 mod peer;
@@ -67,9 +68,12 @@ pub use control_record::{
     Weakening,
 };
 pub use http::{Method, StatusCode, header};
+pub use ledger_time::{ClockReading, ledger_time};
 pub use peer::Peer;
 pub use public::{Exposure, PublicCertificate, PublicServer};
-pub use record_sync::{Asked, Counter, RECORD_PAGE_BYTES, REFUSED_RECORD_HEADER, RecordSync};
+pub use record_sync::{
+    Asked, Counter, LinkTerms, RECORD_PAGE_BYTES, REFUSED_RECORD_HEADER, RecordSync,
+};
 pub use refusal::Refusal;
 pub use request::{BodyReader, declared_bytes, parse, query, read_body, read_json, segments};
 pub use roster::{ADMIN, APPROVER, BACKUP, DESK, MONITOR, Member, Part, Role, Roster, RosterError};

@@ -43,6 +43,14 @@ impl<Q, A> Counter<Q, A> {
     }
 }
 
+/// How long proof servers honour a link, where that is not for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkTerms {
+    pub last_ms: u64,
+    /// Those that were issued up to this time stay ended.
+    pub ended_ms: u64,
+}
+
 #[derive(Default)]
 pub struct RecordSync {
     newest: watch::Sender<Option<SignedRecord>>,
@@ -50,6 +58,8 @@ pub struct RecordSync {
     heeded: watch::Sender<(u64, bool)>,
     /// That record's, or 0. Every proof reads it, and so takes no lock.
     links_last_ms: AtomicU64,
+    /// The latest of any record. It is set first, so a longer time is never read without it.
+    links_ended_ms: AtomicU64,
     unordered: Mutex<Vec<SignedRecord>>,
     refused: Mutex<Option<u64>>,
     /// For a page of records, from a number on.
@@ -82,6 +92,8 @@ impl RecordSync {
     /// Goes by a sound record's word on links, unless a later one was heeded. It need not have been saved.
     pub fn heed(&self, record: &SignedRecord) {
         let last_ms = record.record().links_last_ms;
+        let ended_ms = record.record().links_ended_ms.unwrap_or(0);
+        self.links_ended_ms.fetch_max(ended_ms, Ordering::Release);
         self.heeded.send_if_modified(|heeded| {
             let is_latest = record.number() + 1 >= heeded.0;
             if is_latest {
@@ -98,8 +110,9 @@ impl RecordSync {
     }
 
     /// `None` while links last for ever.
-    pub fn links_last_ms(&self) -> Option<u64> {
-        Some(self.links_last_ms.load(Ordering::Acquire)).filter(|&ms| ms > 0)
+    pub fn link_terms(&self) -> Option<LinkTerms> {
+        let last_ms = Some(self.links_last_ms.load(Ordering::Acquire)).filter(|&ms| ms > 0)?;
+        Some(LinkTerms { last_ms, ended_ms: self.links_ended_ms.load(Ordering::Acquire) })
     }
 
     /// The records of the shut-outs that are in force here, and that the chain lacks.

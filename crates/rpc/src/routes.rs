@@ -254,7 +254,7 @@ routes! {
     /// Whether a feed server has room for more batches, which cosignatures await the store, and whom a ledger node cannot reach
     Standby: GET "/v1/standby" => EXCHANGE;
     /// A ledger node's wall clock
-    Clock: GET "/v1/clock" => LEDGER;
+    Clock: GET "/v1/clock" => LEDGER | PROVER | EXCHANGE;
     /// How long ago a ledger node applied a fence
     FenceAge: POST "/v1/fence-age" => LEDGER;
     /// Has a ledger node hold its copy of the pins and the retention against the store's

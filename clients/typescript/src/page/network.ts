@@ -14,7 +14,7 @@ const LONGEST_PROOF_MS = 600_000;
 const RETRY_PAUSE_MS = 250;
 const MOST_TRIES = 3;
 /** Failures that say nothing of the books. Any other is shown, so that a second server never hides a lie. */
-const OF_ONE_SERVER: Cause[] = ["unreachable", "unavailable", "no checks", "batch to come"];
+const OF_ONE_SERVER: Cause[] = ["unreachable", "unavailable", "no checks", "batch to come", "expired link"];
 
 export type Refusals = Partial<Record<number, Cause>>;
 
@@ -133,7 +133,7 @@ export async function retried(call: () => Promise<string>): Promise<string> {
   }
 }
 
-function isOfOneServer(error: unknown): boolean {
+function isOfOneServer(error: unknown): error is Failure {
   return error instanceof Failure && OF_ONE_SERVER.includes(error.kind);
 }
 
@@ -151,11 +151,13 @@ export async function fromAnyServer<T>(link: Link, attempt: (link: Link) => Prom
     if (!isOfOneServer(error)) throw error;
   }
   const rest = fromAnyServer({ ...link, server, others }, attempt);
-  // Whichever has more to say than that it failed, and failing that, the last one's failure.
+  // Whichever has more to say than that it failed. Failing that, an expired link, or else the last one's failure.
   const orElse = (one: Promise<T>, other: () => Promise<T>) =>
     one.catch((error: unknown) => {
       if (!isOfOneServer(error)) throw error;
-      return other();
+      return other().catch((next: unknown) => {
+        throw isOfOneServer(next) && error.kind === "expired link" ? error : next;
+      });
     });
   const firstOrRest = orElse(first, () => rest);
   return Promise.race([firstOrRest, orElse(rest, () => firstOrRest)]);

@@ -70,12 +70,14 @@ impl ProveError {
     fn weight(&self) -> u8 {
         match self {
             Self::AssetCount { .. } | Self::NoServers => 0,
+            // One server has found the link current, whatever another's clock says.
+            _ if self.status() == Some(StatusCode::FORBIDDEN) => 5,
             _ if self.is_for_want_of_a_token() => 4,
             Self::Fetch { error: FetchError::Failed(_), .. } => 1,
             Self::Fetch { error: FetchError::Unavailable(_), .. } => 2,
             Self::Fetch { .. } => 3,
-            Self::NotCosigned { .. } => 5,
-            Self::Invalid { .. } => 6,
+            Self::NotCosigned { .. } => 6,
+            Self::Invalid { .. } => 7,
         }
     }
 

@@ -16,7 +16,7 @@ impl ProveError {
         matches!(self.status(), Some(StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN))
     }
 
-    fn status(&self) -> Option<StatusCode> {
+    pub(super) fn status(&self) -> Option<StatusCode> {
         let Self::Fetch { error: FetchError::Failed(error), .. } = self else { return None };
         error.status()
     }

@@ -22,6 +22,7 @@ mod api;
 mod attestations;
 mod attesting;
 mod changes;
+mod checked_file;
 mod cosigned;
 mod format;
 mod freshness;
@@ -29,6 +30,7 @@ mod gate;
 mod handovers;
 mod held;
 mod level;
+mod link_ages;
 mod lister;
 mod live_totals;
 mod members;
@@ -159,9 +161,10 @@ pub async fn run(
         let totals = prover.totals.keep(&host, accepted_totals);
         let pins = past::tend_served(&host, prover.past.clone(), settings.served);
         let link_keys = prover.tokens.keep_keys(&host);
+        let link_ages = prover.tokens.ages.keep(&host, &transport, &prover.reader);
         let links =
             prover.tokens.follow_stored_setting(|| prover.store(), &prover.freshness_checker);
-        tokio::join!(catching_up, handovers, confirming, totals, pins, link_keys, links)
+        tokio::join!(catching_up, handovers, confirming, totals, pins, link_keys, link_ages, links)
     };
     let answer_user = {
         // Each thread counts its own references, or every request would write to one cache line.

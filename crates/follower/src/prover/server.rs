@@ -373,6 +373,7 @@ impl Prover {
                 .clone()
                 .or_else(|| self.reader.is_damaged().then(|| DAMAGED.into()))
                 .or_else(|| self.lacks_an_auditor().then(|| LACKS_AN_AUDITOR.into()))
+                .or_else(|| self.tokens.trouble())
                 .or_else(|| self.shortage())
                 .or_else(|| self.past.served.trouble()),
             lacks: self.lacks_an_auditor().then_some(Lack::Auditor),

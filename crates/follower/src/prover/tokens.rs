@@ -13,27 +13,26 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rootbook_client::folder::membership::fetch_records;
 use rootbook_feed::stored_records;
-use rootbook_io::{Clock, Host, Lane, Retry};
-use rootbook_protocol::{DayKey, Digest, Tag, Token, TokenAnswer, TokenRequest};
-use rootbook_rpc::{Call, CallError, Peer, Refusal, Request, Response, Role, Route};
+use rootbook_io::{Clock, Host, Retry};
+use rootbook_protocol::{DayKey, Tag, Token, TokenAnswer, TokenRequest};
+use rootbook_rpc::{Call, CallError, LinkTerms, Peer, Refusal, Request, Response, Role, Route};
 use rootbook_rpc::{SignedRecord, StatusCode, Transport, declared_bytes, read_json, reply};
 use rootbook_store::HistoryStore;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::prover::checked_file;
 use crate::prover::freshness::FreshnessChecker;
 use crate::prover::gate::Gate;
+use crate::prover::link_ages::{GET_ANOTHER, LEDGER_PATIENCE, LinkAges};
 
 const KEYS_FILE: &str = "link-keys";
 const RENEW_EVERY: Duration = Duration::from_secs(3600);
 /// The first requests after links begin to expire wait so long for the keys.
 const KEYS_WAIT: Duration = Duration::from_secs(1);
-const LEDGER_PATIENCE: Duration = Duration::from_millis(800);
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_IN_STORE_EVERY: Duration = Duration::from_secs(10);
-/// An issuer whose clock is further ahead would make links that last too long.
-const MOST_AHEAD_MS: u64 = 60_000;
 
 /// A question to a ledger node holds up this server's next for so long, so that no crowd takes the
 /// processors that roots need.
@@ -44,11 +43,10 @@ const SLACK: Duration = Duration::from_millis(5);
 const QUESTIONS_AT_ONCE: usize = 128;
 const SMALL_BODY_BYTES: u64 = 2048;
 
-const GET_ANOTHER: &str = "sign in to the exchange and ask for a new one";
-
 type Keys = BTreeMap<u64, DayKey>;
 
 pub struct Tokens {
+    pub ages: LinkAges,
     transport: Transport,
     clock: Arc<dyn Clock>,
     keys: watch::Sender<Keys>,
@@ -63,6 +61,7 @@ pub struct Tokens {
 impl Tokens {
     pub fn new(host: &Host, transport: Transport) -> Self {
         Self {
+            ages: LinkAges::new(host),
             transport,
             clock: host.clock.clone(),
             keys: watch::Sender::default(),
@@ -75,14 +74,14 @@ impl Tokens {
 
     /// Every route that takes tags calls this before it uses them.
     pub async fn require(&self, token: Option<&Token>, tags: &[Tag]) -> Result<(), Refusal> {
-        let Some(last_ms) = self.transport.record_sync().links_last_ms() else { return Ok(()) };
+        let Some(terms) = self.transport.record_sync().link_terms() else { return Ok(()) };
         let token = token.ok_or_else(|| {
             Refusal::unauthorized(format!(
                 "links now expire, and this one came with no token: {GET_ANOTHER}. A saved page or a \
                  program from before links could expire needs upgrading too"
             ))
         })?;
-        let key = self.key_if_current(token, last_ms).await?;
+        let key = self.key_if_current(token, terms).await?;
         match token.covers(&key, tags) {
             true => Ok(()),
             false if token.is_genuine(&key) => {
@@ -98,10 +97,10 @@ impl Tokens {
         let _unread = is_large.then(|| self.large_bodies.enter()).transpose()?;
         let asked: TokenRequest = read_json(request, TokenRequest::MAX_BYTES).await?;
         asked.validate().map_err(Refusal::bad_request)?;
-        let Some(last_ms) = self.transport.record_sync().links_last_ms() else {
+        let Some(terms) = self.transport.record_sync().link_terms() else {
             return Ok(reply::json(&TokenAnswer { token: asked.token }));
         };
-        if !asked.token.is_genuine(&self.key_if_current(&asked.token, last_ms).await?) {
+        if !asked.token.is_genuine(&self.key_if_current(&asked.token, terms).await?) {
             return Err(not_issued());
         }
         let _under_way = self.questions.enter()?;
@@ -121,26 +120,23 @@ impl Tokens {
         *next = (*next + SLACK).max(Instant::now()) + cost - SLACK;
     }
 
-    async fn key_if_current(&self, token: &Token, last_ms: u64) -> Result<DayKey, Refusal> {
-        let now_ms = self.clock.unix_ms();
-        if now_ms.saturating_sub(token.issued_ms()) >= last_ms {
-            return Err(Refusal::unauthorized(format!("this link has expired: {GET_ANOTHER}")));
-        } else if token.issued_ms() > now_ms + MOST_AHEAD_MS {
-            return Err(Refusal::unauthorized(format!(
-                "this link is dated in the future, so it is damaged or one of the exchange's clocks \
-                 is wrong: {GET_ANOTHER}"
-            )));
-        }
+    async fn key_if_current(&self, token: &Token, terms: LinkTerms) -> Result<DayKey, Refusal> {
         let held = || self.keys.borrow().get(&token.day()).copied();
-        if let Some(key) = held() {
-            return Ok(key);
-        }
-        let mut keys = self.keys.subscribe();
-        let coming = keys.wait_for(|keys| keys.contains_key(&token.day()));
-        drop(Box::pin(timeout(KEYS_WAIT, coming)).await);
-        held().ok_or_else(|| {
+        let key = async {
+            self.ages.require_current(token.issued_ms(), terms).await?;
+            if held().is_none() {
+                drop(self.keys.subscribe().wait_for(|keys| keys.contains_key(&token.day())).await);
+            }
+            Ok::<_, Refusal>(held())
+        };
+        Box::pin(timeout(KEYS_WAIT, key)).await.unwrap_or(Ok(None))?.ok_or_else(|| {
             Refusal::unavailable("no ledger node has given this server the key to check that link")
         })
+    }
+
+    /// For the server's status.
+    pub fn trouble(&self) -> Option<String> {
+        self.transport.record_sync().link_terms().and_then(|_| self.ages.trouble())
     }
 
     async fn ask<T: DeserializeOwned>(&self, call: impl Fn(&Peer) -> Call) -> Result<T, CallError> {
@@ -183,7 +179,8 @@ impl Tokens {
             let Some(store) = store().filter(|_| is_cut_off) else { continue };
             let later = self.later_in(&store).await;
             // Any other change can wait for a member. One of a restore would shut this witness out.
-            if later.last().is_some_and(|it| it.record().links_last_ms != sync.links_last_ms()) {
+            let last_ms = sync.link_terms().map(|terms| terms.last_ms);
+            if later.iter().any(|it| it.record().links_last_ms != last_ms) {
                 self.take(later).await;
             }
         }
@@ -228,9 +225,8 @@ impl Tokens {
     /// A server holds no key until links expire.
     pub async fn keep_keys(&self, host: &Host) -> Infallible {
         self.transport.record_sync().until_links_expire().await;
-        let disk = host.disk.clone();
-        let saved = host.workers.run(Lane::Disk, move || disk.read(KEYS_FILE)).await;
-        self.keys.send_replace(saved.ok().flatten().and_then(decode).unwrap_or_default());
+        // A damaged key would have every link of its day called false.
+        self.keys.send_replace(checked_file::read(host, KEYS_FILE).await.unwrap_or_default());
         let mut retry = Retry::doubling(Duration::from_millis(100), Duration::from_secs(2));
         loop {
             let Ok(given) = self.ask::<Keys>(|node| node.get(Route::LinkKeys.path())).await else {
@@ -242,13 +238,10 @@ impl Tokens {
             let mut keys = self.keys.borrow().clone();
             keys.retain(|day, _| day + Token::LONGEST_DAYS >= today);
             keys.extend(given);
-            let bytes = encode(&keys);
-            if self.keys.send_replace(keys) != *self.keys.borrow() {
-                let disk = host.disk.clone();
-                let save = move || disk.replace(KEYS_FILE, &bytes);
-                if let Err(error) = host.workers.run(Lane::Disk, save).await {
-                    tracing::warn!(%error, "cannot save the keys that check links");
-                }
+            if self.keys.send_replace(keys.clone()) != keys
+                && let Err(error) = checked_file::write(host, KEYS_FILE, &keys).await
+            {
+                tracing::warn!(%error, "cannot save the keys that check links");
             }
             if is_current {
                 retry.reset();
@@ -264,15 +257,4 @@ impl Tokens {
 
 fn not_issued() -> Refusal {
     Refusal::unauthorized(format!("this link is damaged, or is not this exchange's: {GET_ANOTHER}"))
-}
-
-/// With a digest, since a damaged key would have every link of its day called false.
-fn encode(keys: &Keys) -> Vec<u8> {
-    let json = serde_json::to_vec(keys).expect("numbers can be keys");
-    [&Digest::of(&json).0[..], &json].concat()
-}
-
-fn decode(bytes: Vec<u8>) -> Option<Keys> {
-    let (digest, json) = bytes.split_first_chunk()?;
-    serde_json::from_slice(json).ok().filter(|_| Digest::of(json).0 == *digest)
 }

@@ -12,9 +12,9 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rootbook_io::{Host, Knowledge, reached};
 use rootbook_raft::Consensus;
-use rootbook_rpc::{Refusal, Route, Transport};
+use rootbook_rpc::{ClockReading, Refusal, Route, Transport};
 use rootbook_submit::api::is_in_future;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASK_AT_FIRST_EVERY: Duration = Duration::from_millis(50);
@@ -23,31 +23,14 @@ const ASK_PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than a round of questions, so this matters only to a node that was itself paused.
 const READING_LASTS: Duration = Duration::from_secs(5);
 
-/// A time, which the monotonic clock carries forward.
-#[derive(Clone, Copy)]
-struct Reading {
-    unix_ms: u64,
-    taken: Instant,
-}
-
-impl Reading {
-    fn new(unix_ms: u64) -> Self {
-        Self { unix_ms, taken: Instant::now() }
-    }
-
-    fn now_ms(self) -> u64 {
-        self.unix_ms.saturating_add(self.taken.elapsed().as_millis() as u64)
-    }
-}
-
 pub struct Clocks {
     host: Host,
     transport: Transport,
     log: Consensus,
     /// Of each peer that answered the last question.
-    readings: Mutex<BTreeMap<String, Reading>>,
+    readings: Mutex<BTreeMap<String, ClockReading>>,
     /// As of the last round of questions that most nodes answered.
-    median: Mutex<Option<Reading>>,
+    median: Mutex<Option<ClockReading>>,
 }
 
 impl Clocks {
@@ -57,7 +40,7 @@ impl Clocks {
 
     fn now_ms(&self, name: &str) -> Knowledge<u64> {
         match self.readings.lock().get(name) {
-            Some(it) if it.taken.elapsed() < READING_LASTS => Knowledge::Has(it.now_ms()),
+            Some(it) if it.age() < READING_LASTS => Knowledge::Has(it.now_ms()),
             _ => Knowledge::Unknown,
         }
     }
@@ -84,7 +67,7 @@ impl Clocks {
             let peers = self.log.peers();
             join_all(peers.iter().map(|name| self.ask(name.clone()))).await;
             if let Some(unix_ms) = self.median_ms(&peers).filter(|_| has_voters) {
-                *self.median.lock() = Some(Reading::new(unix_ms));
+                *self.median.lock() = Some(ClockReading::new(unix_ms));
             }
             let is_known = self.median.lock().is_some();
             sleep(if is_known { ASK_EVERY } else { ASK_AT_FIRST_EVERY }).await;
@@ -128,7 +111,7 @@ impl Clocks {
     async fn ask(&self, name: String) {
         let call = self.transport.peer(&name).get(Route::Clock.path()).timeout(ASK_PATIENCE);
         match call.json().await {
-            Ok(unix_ms) => self.readings.lock().insert(name, Reading::new(unix_ms)),
+            Ok(unix_ms) => self.readings.lock().insert(name, ClockReading::new(unix_ms)),
             // It may have been stopped to have its clock set.
             Err(_) => self.readings.lock().remove(&name),
         };

@@ -13,15 +13,19 @@ use crate::output::Output;
 #[derive(Args)]
 #[command(
     after_long_help = "Once links expire, a leaked one stops working, and users get a new one each time \
-that they sign in. The exchange then learns who checks, and could refuse them. Every link from before \
-ends at once, and pages and programs of earlier releases get no proofs."
+that they sign in. The exchange then learns who checks, and could refuse them. Links that have no \
+token end at once, and pages and programs of earlier releases get no proofs. To end every link now, say \
+1second, and a second later the time that you want."
 )]
 pub struct Links {
     #[command(flatten)]
     cluster: ClusterFlag,
-    /// From when it was made, such as 15minutes, or forever. It counts for links that are already out
+    /// From when it was made, such as 15minutes, or forever. It counts for links that are already out, unless they have ended
     #[arg(long, value_name = "PERIOD", value_parser = parse_life)]
     last: Option<Life>,
+    /// With --last forever: accept that every link that has ended works again
+    #[arg(long, requires = "last")]
+    revive_ended: bool,
 }
 
 /// In milliseconds, or for ever.
@@ -40,7 +44,10 @@ impl Links {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let last_ms = match self.last {
             Some(Life(last_ms)) => {
-                self.cluster.change(async |it| it.set_links_last_ms(last_ms).await).await?;
+                let may_revive = self.revive_ended;
+                self.cluster
+                    .change(async |it| it.set_links_last_ms(last_ms, may_revive).await)
+                    .await?;
                 last_ms
             }
             None => self.cluster.control()?.links_last_ms().await?,

@@ -81,7 +81,8 @@ fn a_link_serves_for_its_own_account_until_it_expires() {
     }
     assert!(printed(&shell, "control log -c c").contains("has links last for 900 seconds"));
 
-    assert_eq!(set(&shell, "forever"), Value::Null);
+    shell.run("links -c c --last forever").fails_with("every link that has ended works again");
+    assert_eq!(set(&shell, "forever --revive-ended"), Value::Null);
     assert_eq!(printed(&shell, "link -c c/issuer 1001 BTC --url https://a.example"), {
         old.replace(&server_url(&shell), "https://a.example")
     });
@@ -120,6 +121,32 @@ fn a_proof_server_learns_of_the_setting_before_it_answers_and_keeps_it_without_t
     eventually("it proves alone", || prove(&shell, "1001 BTC", &link).code == Some(0));
     prove(&shell, "1001 BTC", &old).fails_with("no token");
     prove(&shell, "1001 USDT", &link).fails_with("only the assets that it names");
+}
+
+/// A longer time once brought back every link that was younger than that.
+#[test]
+fn an_ended_link_stays_ended_under_a_longer_time_at_a_server_that_never_knew_the_shorter() {
+    let shell = Shell::with_cluster(SMALL);
+    let start = |name: &str| shell.start(&format!("node c/{name}"));
+    let _others = ["ledger-1", "ledger-2", "ledger-3", "relay-1", "auditor-1"].map(start);
+    let prover = start("prover-1");
+    set(&shell, "1day");
+    let leaked = printed(&shell, "link -c c 1001 BTC");
+    eventually("it proves", || prove(&shell, "1001 BTC", &leaked).code == Some(0));
+    set(&shell, "1second");
+    eventually("it expires", || prove(&shell, "1001 BTC", &leaked).stderr.contains(EXPIRED));
+    drop(prover);
+    drop(std::fs::remove_file(shell.path("c/prover-1/data/ended-links")));
+
+    set(&shell, "15minutes");
+    let _prover = start("prover-1");
+    let link = printed(&shell, "link -c c 1001 BTC");
+    eventually("it proves", || prove(&shell, "1001 BTC", &link).code == Some(0));
+    prove(&shell, "1001 BTC", &leaked).fails_with(EXPIRED);
+    shell.run("desk remove -c c").succeeds();
+    set(&shell, "1day");
+    prove(&shell, "1001 BTC", &leaked).fails_with(EXPIRED);
+    prove(&shell, "1001 BTC", &link).json(0);
 }
 
 fn until_the_store_has_the_setting(shell: &Shell) {

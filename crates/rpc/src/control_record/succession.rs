@@ -156,7 +156,9 @@ impl SignedRecord {
             Some(Weakening::ChangesSigners)
         } else if new.order.is_some_and(HistoryOrder::destroys) {
             Some(Weakening::DestroysHistory)
-        } else if new.links_last_ms.unwrap_or(u64::MAX) > old.links_last_ms.unwrap_or(u64::MAX) {
+        } else if new.links_last_ms.unwrap_or(u64::MAX) > old.links_last_ms.unwrap_or(u64::MAX)
+            || new.links_ended_ms < old.links_ended_ms
+        {
             Some(Weakening::ProlongsLinks)
         } else if old.trust.require.iter().any(|it| new.trust.demand_like(it) < it.at_least) {
             Some(Weakening::LowersDemand)

@@ -61,6 +61,7 @@ fn first(needs_two: bool) -> SignedRecord {
         handover: None,
         order: None,
         links_last_ms: Some(60_000),
+        links_ended_ms: Some(5),
         signers: vec![signer("ann", ANN), signer("ann", ANNS_SPARE), signer("bo", BO)],
         needs_two,
         rules: Digest::ZERO,
@@ -92,7 +93,8 @@ fn only_a_signer_of_the_record_in_force_makes_the_next() {
 
 #[test]
 fn a_weakening_needs_two_people_once_that_is_set() {
-    let edits: [(Edit, Weakening); 12] = [
+    let edits: [(Edit, Weakening); 13] = [
+        (|it| it.links_ended_ms = None, Weakening::ProlongsLinks),
         (|it| it.links_last_ms = Some(60_001), Weakening::ProlongsLinks),
         (|it| it.links_last_ms = None, Weakening::ProlongsLinks),
         (|it| it.order = Some(HistoryOrder::Unpin(BatchNumber(3))), Weakening::DestroysHistory),

@@ -100,7 +100,7 @@ const USUAL: &str = "
     ---P------ GET /v1/shares
     L--------- GET /v1/results
     ------E--- GET /v1/standby
-    L--------- GET /v1/clock
+    L--P--E--- GET /v1/clock
     L--------- POST /v1/fence-age
     L--------- POST /v1/promises
     L--------- POST /v1/keeper/share

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -75,6 +75,17 @@ impl Network for FreePorts {
     }
 }
 
+#[derive(Default)]
+pub struct SetClock {
+    pub ahead_ms: AtomicI64,
+}
+
+impl Clock for SetClock {
+    fn unix_ms(&self) -> u64 {
+        SystemClock.unix_ms().saturating_add_signed(self.ahead_ms.load(SeqCst))
+    }
+}
+
 /// What a test may make the node do.
 #[derive(Default)]
 pub struct Switches {
@@ -85,6 +96,7 @@ pub struct Switches {
     pub has_no_pieces: AtomicBool,
     pub has_no_handovers: AtomicBool,
     pub days_slow: AtomicU64,
+    pub clock: Arc<SetClock>,
     /// No stream of deltas begins before this batch.
     pub streams_from: AtomicU64,
 }
@@ -150,6 +162,7 @@ impl Ledger {
             let from = query.and_then(|it| it.split_once("&slices=")?.0.parse::<u64>().ok());
             let is_too_old = from.is_some_and(|from| from < watched.streams_from.load(SeqCst));
             let days_slow = watched.days_slow.load(SeqCst);
+            let now_ms = watched.clock.unix_ms();
             async move {
                 match request.uri().path() {
                     _ if is_too_old => Err(Refusal::unavailable("old deltas come slowly")),
@@ -165,6 +178,7 @@ impl Ledger {
                         let mandate = Mandate::new(LEDGER, key(PROVER_KEY).public(), seal, &key(0));
                         Ok(reply::bytes(mandate.encode()))
                     }
+                    "/v1/clock" if !is_down => Ok(reply::json(&now_ms)),
                     "/v1/link-keys" if !is_down => {
                         let today = SystemClock.unix_ms() / Token::DAY_MS - days_slow;
                         let keys = (today - 1..=today + 1)

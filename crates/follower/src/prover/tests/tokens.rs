@@ -124,3 +124,66 @@ async fn a_server_that_has_no_key_proves_nothing() {
     assert_eq!(status(&raw, "/v1/proofs", &[1], Some(shown)).await, 503);
     assert_eq!(status(&raw, "/v1/proofs", &[1], None).await, 401);
 }
+
+/// Links last an hour, and it has its keys.
+async fn with_clock(ledger: &Ledger, clock: &Arc<SetClock>, disk: MemoryDisk) -> Running {
+    let host = Host { clock: clock.clone(), ..Host::inline(disk) };
+    let settings = Settings { rounds: giving_up_after(100), ..patient() };
+    let running = Running::spawn_on(ledger, transport(&ledger.network, "prover-1"), host, settings);
+    eventually(async || running.server.ready().await.ok()).await;
+    expiring(ledger, &running.transport, Some(HOUR_MS));
+    eventually(async || (of_age(&running, 0).await == 200).then_some(())).await;
+    running
+}
+
+/// The status for a link that was issued so many minutes ago, by the true time.
+async fn of_age(running: &Running, minutes: u64) -> u16 {
+    let shown = token(1, SystemClock.unix_ms() - minutes * 60_000);
+    status(&running.raw, "/v1/proofs", &[1], Some(shown)).await
+}
+
+fn set(clock: &SetClock, minutes_ahead: i64) {
+    clock.ahead_ms.store(minutes_ahead * 60_000, SeqCst);
+}
+
+#[tokio::test]
+async fn one_wrong_clock_neither_calls_a_new_link_expired_nor_honours_an_old_one() {
+    let (ledger, clock) = (Ledger::start().await, Arc::default());
+    let running = with_clock(&ledger, &clock, MemoryDisk::new()).await;
+    let operator = transport(&ledger.network, "ledger-1").peer("prover-1");
+    for (minutes_ahead, new) in [(-2, 200), (-600, 200), (600, 503), (0, 200)] {
+        set(&clock, minutes_ahead);
+        assert_eq!(of_age(&running, 0).await, new, "{minutes_ahead}");
+        assert_eq!(of_age(&running, 61).await, 401, "{minutes_ahead}");
+        let status: NodeStatus = operator.get("/v1/status").json().await.unwrap();
+        assert_eq!(status.detail.is_some_and(|it| it.contains("clock")), minutes_ahead != 0);
+    }
+
+    set(&ledger.switches.clock, 600);
+    eventually(async || (of_age(&running, 0).await == 503).then_some(())).await;
+    set(&ledger.switches.clock, 0);
+    eventually(async || (of_age(&running, 0).await == 200).then_some(())).await;
+}
+
+#[tokio::test]
+async fn an_expired_link_stays_so_when_every_clock_goes_back_and_after_a_restart() {
+    let (ledger, disk) = (Ledger::start().await, MemoryDisk::new());
+    let clock = &ledger.switches.clock;
+    let running = with_clock(&ledger, clock, disk.clone()).await;
+    set(clock, -30);
+    assert_eq!(of_age(&running, 61).await, 401);
+    running.stop().await;
+
+    for is_ledger_down in [false, true] {
+        ledger.switches.seals_are_down.store(is_ledger_down, SeqCst);
+        let host = Host { clock: clock.clone(), ..Host::inline(disk.power_cut(1)) };
+        let settings = Settings { rounds: giving_up_after(100), ..patient() };
+        let own = transport(&ledger.network, "prover-1");
+        let running = Running::spawn_on(&ledger, own, host, settings);
+        eventually(async || running.server.ready().await.ok()).await;
+        expiring(&ledger, &running.transport, Some(HOUR_MS));
+        eventually(async || (of_age(&running, 30).await == 200).then_some(())).await;
+        assert_eq!(of_age(&running, 61).await, 401);
+        running.stop().await;
+    }
+}

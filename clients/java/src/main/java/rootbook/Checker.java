@@ -50,19 +50,25 @@ final class Checker {
     tags = link.assets().stream().map(it -> Entries.tag(Entries.nonce(link.proofKey(), it), it, account)).toList();
   }
 
-  /** Only silence leads to the next server, so that a second never hides a lie. */
+  /** Only silence or a 401, which may be one server's clock, leads to the next. So a second never hides a lie. */
   static Check check(Trust trust, String text) throws InterruptedException {
     try {
       var checker = new Checker(trust, Link.parse(text));
       var causes = new ArrayList<String>();
+      boolean hasExpired = false;
       for (String server : checker.link.servers()) {
         try {
           return checker.askUntilCosigned(server);
         } catch (IOException silence) {
           causes.add(server + ": " + silence.getMessage());
+        } catch (Refused refused) {
+          if (!refused.getMessage().equals(Check.Failed.EXPIRED)) {
+            throw refused;
+          }
+          hasExpired = true;
         }
       }
-      return new Check.Unavailable(String.join("; ", causes));
+      return hasExpired ? new Check.Failed(Check.Failed.EXPIRED) : new Check.Unavailable(String.join("; ", causes));
     } catch (Refused refused) {
       return new Check.Failed(refused.getMessage());
     }

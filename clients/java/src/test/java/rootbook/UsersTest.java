@@ -115,6 +115,18 @@ class UsersTest {
     String mixed = old.replace("&key", "&" + issuer.key("lee").split("&")[0] + "&key");
     assertEquals(new Check.Failed("the link's token is for another account"), trust.check(mixed));
     assertTrue(assertInstanceOf(Check.Failed.class, trust.check(old)).hasExpired());
+
+    // One server's clock may be wrong.
+    HttpServer refusing = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    refusing.createContext("/", call -> call.sendResponseHeaders(401, -1));
+    refusing.start();
+    try {
+      String first = "http://127.0.0.1:" + refusing.getAddress().getPort();
+      String link = new Issuer(folder, first, old.substring(0, old.indexOf("/#"))).link("kim", "BTC");
+      assertInstanceOf(Check.Verified.class, trust.check(link));
+    } finally {
+      refusing.stop(0);
+    }
     cluster.run("links -c c --last 1second");
     Cluster.eventually("it expires", () -> trust.check(early) instanceof Check.Failed failed && failed.hasExpired());
   }
