@@ -12,6 +12,11 @@ use crate::log::{Logged, Slot, State};
 use crate::node::Node;
 use crate::{Checkpoint, Event, LogId};
 
+/// The most that is reported past the commit. After a start nothing is known to be committed, and the state
+/// machine would otherwise hold a whole backlog. No commit waits for the reader, so this cannot jam.
+const AHEAD_ENTRIES: u64 = 256;
+const AHEAD_BYTES: u64 = 64 << 20;
+
 /// Entries are read as they are asked for, so a slow reader holds up nothing and costs no memory.
 pub struct Events {
     node: Arc<Node>,
@@ -50,6 +55,9 @@ impl Events {
             () = stopping.cancelled() => return None,
             event = self.next_event() => event,
         };
+        if let Some(cursor) = &self.cursor {
+            self.node.backlog.note_read(cursor.last().index);
+        }
         if matches!(event, Event::Restore(_)) {
             self.node.set_may_lead(false);
         }
@@ -117,7 +125,10 @@ impl Cursor {
             return Some(Step::Report(Event::Committed(id)));
         }
 
-        state.chain.slot(self.last().index + 1).cloned().map(Step::Read)
+        let next = self.last().index + 1;
+        let (entries, bytes) = state.chain.measure(self.committed.index + 1..next);
+        let is_near = entries < AHEAD_ENTRIES && bytes < AHEAD_BYTES;
+        state.chain.slot(next).filter(|_| is_near).cloned().map(Step::Read)
     }
 
     /// Moves past the next entry, and reports it unless it is the log's own.

@@ -9,6 +9,7 @@
 //! | `lifecycle.rs`, `supervise.rs` | A voter's main loops. Start here. |
 //! | `proposals.rs`, `events.rs` | The ways into the log and out of it. |
 //! | `log/` | The files. |
+//! | `backlog.rs`, `full_disk.rs` | What keeps them from filling the disk. |
 //! | `rpc/` | The calls between voters. |
 //! | `adapter/` | Both, as openraft wants them. |
 //! | `recovery/`, `anchor.rs` | Why an old disk is safe. |
@@ -18,8 +19,10 @@
 
 mod adapter;
 mod anchor;
+mod backlog;
 mod election;
 mod events;
+mod full_disk;
 mod health;
 mod lifecycle;
 mod log;
@@ -288,7 +291,7 @@ impl Consensus {
 
     /// Drops the entries up to `index`, but none after the checkpoint, in the background.
     pub fn purge(&self, index: u64) {
-        self.node.controls.send_modify(|controls| controls.purge_index = index);
+        self.node.backlog.purge_index.send_replace(index);
     }
 
     /// Purges all but `entries` or `bytes` behind the checkpoint, whichever is less.
@@ -316,12 +319,33 @@ impl Consensus {
         for name in self.peers() {
             let offered = recovery::checkpoint_of(&self.node, &name).await;
             if let Some(checkpoint) = offered.filter(&helps)
+                && self.reaches(checkpoint.applied).await
+                && helps(&checkpoint)
                 && self.save_checkpoint(checkpoint).await.is_ok()
             {
                 return true;
             }
         }
         false
+    }
+
+    /// Whether a peer's committed entry lies on this log, which may have stopped short of it for its backlog.
+    async fn reaches(&self, id: LogId) -> bool {
+        let Node { backlog, log, settings, .. } = &*self.node;
+        backlog.want_up_to(id.index);
+        let committed = || log.look(|state| state.committed);
+        loop {
+            let before = committed();
+            let has_moved = |state: &State| (state.committed != before).then_some(());
+            if before >= Some(id) {
+                return log.look(|state| state.chain.holds(id));
+            } else if tokio::time::timeout(3 * settings.stall(), log.until(has_moved))
+                .await
+                .is_err()
+            {
+                return false;
+            }
+        }
     }
 
     /// Says that batches can count on this node whenever it may lead. Until then a learner gets no

@@ -5,7 +5,6 @@ use std::io;
 
 use rootbook_io::reached;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
 
 use crate::adapter::{self, Network};
 use crate::health::pings;
@@ -17,7 +16,7 @@ use crate::rpc::messages::VoterStatus;
 use crate::succession::{self, Order};
 use crate::supervise::supervise;
 use crate::transfer::slow_disk::watch_disk;
-use crate::{Phase, transfer};
+use crate::{Phase, full_disk, transfer};
 
 pub async fn run(
     node: &Node,
@@ -71,6 +70,7 @@ async fn take_part(node: &Node, excused: &mut Vec<String>) -> io::Result<Infalli
     tokio::select! {
         biased;
         never = pings::keep(node) => match never {},
+        never = full_disk::watch(node) => match never {},
         failed = run_raft(node) => failed,
     }
 }
@@ -81,8 +81,8 @@ async fn run_raft(node: &Node) -> io::Result<Infallible> {
         node.log.save_term(least_term).await?;
         let manifest = node.log.look(|state| state.manifest.clone());
         let manifest = manifest.expect("a log that reached its floor has a checkpoint");
-        let network =
-            Network::new(&node.transport, &node.settings, &node.log, &node.links, &node.spares);
+        let Node { transport, settings, log, backlog, links, spares, .. } = node;
+        let network = Network::new(transport, settings, log, backlog, links, spares);
         let raft = adapter::start(
             node.name(),
             &node.settings,
@@ -114,10 +114,7 @@ async fn reload_after(node: &Node, mut failure: Failure) -> Result<(), String> {
         let loaded = node.log.load().await;
         if failure == Failure::Full {
             // Room is awaited after loading, so that peers' polls are answered meanwhile.
-            sleep(node.settings.election()).await;
-            while node.log.room().await < node.settings.message_bytes {
-                sleep(node.settings.election()).await;
-            }
+            full_disk::make_room(node).await;
         }
         match loaded {
             Ok(()) => return Ok(()),

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::adapter::{self, Data, Raft};
+use crate::backlog::Backlog;
 use crate::health::lives::Lives;
 use crate::health::{Costs, DiskWaits, Distances, Links};
 use crate::log::{Kind, Log};
@@ -26,6 +27,7 @@ pub struct Node {
     pub entropy: Arc<dyn Entropy>,
     pub settings: Settings,
     pub log: Arc<Log>,
+    pub backlog: Arc<Backlog>,
     pub anchor: Option<Arc<dyn Anchor>>,
     pub disk_waits: DiskWaits,
     pub status: watch::Sender<Status>,
@@ -56,7 +58,6 @@ pub struct Controls {
     pub is_hindered: bool,
     pub is_dependable: bool,
     pub is_log_old: bool,
-    pub purge_index: u64,
     pub least_term: Term,
 }
 
@@ -78,6 +79,7 @@ impl Node {
             transport: transport.clone(),
             entropy: host.entropy.clone(),
             links: Arc::new(Links::new(&settings, &host.metrics)),
+            backlog: Arc::new(Backlog::new(&log, &settings)),
             spares: Arc::default(),
             costs: Costs::new(),
             distances: Distances::new(anchor.is_some()),

@@ -28,6 +28,11 @@ pub struct Settings {
     pub message_bytes: u64,
     /// The most that is sent to one follower and not yet synced by it.
     pub window_bytes: u64,
+    /// A follower takes no entries while more than this is committed and waits for its state machine,
+    /// or a quarter of its free disk. A leader keeps as much for a slow follower, past what it would purge.
+    pub backlog_bytes: u64,
+    /// Likewise, in entries.
+    pub backlog_entries: u64,
     /// Without effect. Files written for 0.3.0 may set it.
     #[serde(skip_serializing)]
     pub ahead_bytes: u64,
@@ -63,6 +68,8 @@ impl Default for Settings {
             cache_bytes: 64 << 20,
             message_bytes: 4 << 20,
             window_bytes: 32 << 20,
+            backlog_bytes: 256 << 20,
+            backlog_entries: 100_000,
             ahead_bytes: 0,
             reserve_bytes: 256 << 20,
             absent_voters: Vec::new(),

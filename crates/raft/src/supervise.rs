@@ -29,7 +29,7 @@ pub async fn supervise(node: &Node, raft: &Raft) -> io::Result<()> {
     let mut hindered = pin!(until_another_is_unhindered(node, raft));
     let mut membership = pin!(membership::keep_moving(node, raft));
     let target = loop {
-        let Controls { may_lead, purge_index, least_term, .. } = *controls.borrow_and_update();
+        let Controls { may_lead, least_term, .. } = *controls.borrow_and_update();
         if node.log.look(|state| state.term) < least_term {
             return Ok(());
         }
@@ -48,7 +48,7 @@ pub async fn supervise(node: &Node, raft: &Raft) -> io::Result<()> {
                     tracing::warn!("no majority answers this leader, so it steps down");
                     return Ok(());
                 }
-                trim(node, raft, &now, purge_index).await?;
+                trim(node, raft, &now).await?;
             }
             target = &mut slow_disk => break target,
             target = &mut much_slower => break target,
@@ -105,7 +105,8 @@ impl Silence {
 }
 
 /// Tells openraft of a new checkpoint, and once it knows, purges.
-async fn trim(node: &Node, raft: &Raft, metrics: &Metrics, purge_index: u64) -> io::Result<()> {
+async fn trim(node: &Node, raft: &Raft, metrics: &Metrics) -> io::Result<()> {
+    let purge_index = *node.backlog.purge_index.borrow();
     let checkpoint = node.log.look(|state| state.applied()).map(Into::into);
     if metrics.snapshot < checkpoint {
         raft.trigger().snapshot().await.map_err(io::Error::other)?;

@@ -331,6 +331,7 @@ impl Shape {
             settings.keeper.scrub_pause_ms = 4000;
             settings.keeper.scrub_bytes_per_s = 32 << 20;
         }
+        settings.consensus.backlog_entries = 8 + self.log_kept_entries;
         settings.consensus.file_bytes = 8192;
         settings.consensus.cache_bytes = self.cache_bytes;
         settings.consensus.message_bytes = 2000;

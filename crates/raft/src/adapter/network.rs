@@ -23,6 +23,7 @@ use tokio::time::sleep;
 use super::convert::{self, RaftSnapshot};
 use super::{NodeInfo, Types, Vote};
 use crate::Settings;
+use crate::backlog::Backlog;
 use crate::health::Links;
 use crate::log::{Log, Manifest};
 use crate::members::id_of;
@@ -38,6 +39,7 @@ pub struct Network {
     transport: Transport,
     settings: Arc<Settings>,
     bursts: Arc<Bursts>,
+    backlog: Arc<Backlog>,
     links: Arc<Links>,
     spares: Arc<Spares>,
 }
@@ -47,6 +49,7 @@ impl Network {
         transport: &Transport,
         settings: &Settings,
         log: &Arc<Log>,
+        backlog: &Arc<Backlog>,
         links: &Arc<Links>,
         spares: &Arc<Spares>,
     ) -> Self {
@@ -54,6 +57,7 @@ impl Network {
             transport: transport.clone(),
             settings: Arc::new(settings.clone()),
             bursts: Arc::new(Bursts::new(log.clone(), links.clone())),
+            backlog: backlog.clone(),
             links: links.clone(),
             spares: spares.clone(),
         }
@@ -64,6 +68,7 @@ impl Network {
             peer: self.transport.peer(&target.name),
             settings: self.settings.clone(),
             bursts: self.bursts.clone(),
+            backlog: self.backlog.clone(),
             links: self.links.clone(),
             spares: self.spares.clone(),
             heartbeats,
@@ -87,6 +92,7 @@ pub struct Link {
     peer: Peer,
     settings: Arc<Settings>,
     bursts: Arc<Bursts>,
+    backlog: Arc<Backlog>,
     links: Arc<Links>,
     spares: Arc<Spares>,
     heartbeats: bool,
@@ -111,14 +117,14 @@ impl NetStreamAppend<Types> for Link {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let Self { peer, settings, bursts, links, spares, heartbeats } = &*self;
+        let Self { peer, settings, bursts, backlog, links, spares, heartbeats } = &*self;
         let requests = requests.map(convert::append_message);
         let answers = match heartbeats {
             // No other heartbeat goes out while one is under way, so a lost one must fail soon.
             true => requests.then(|(append, _)| ask(peer, append, 2 * links.patience())).boxed(),
             false => {
                 let requests = bursts.clone().pace(id_of(peer.name()), requests).boxed();
-                pipeline::replicate(peer, settings, spares, requests).boxed()
+                pipeline::replicate(peer, settings, spares, backlog, requests).boxed()
             }
         };
         let results = answers.map(|answer| Ok(answer.map_err(unreachable)?.into()));

@@ -27,6 +27,8 @@ pub struct Slot {
     pub body: Option<Bytes>,
     /// Set once the entry is synced.
     pub place: Option<Place>,
+    /// The size of all slots before it, counted from any earlier one. The chain sets it.
+    pub(super) bytes_before: u64,
 }
 
 impl Slot {
@@ -50,7 +52,8 @@ impl Slot {
 
 impl From<Logged> for Slot {
     fn from(Logged { id, kind, head, body }: Logged) -> Self {
-        Self { id, kind, head, body_bytes: body.len() as u64, body: Some(body), place: None }
+        let body_bytes = body.len() as u64;
+        Self { id, kind, head, body_bytes, body: Some(body), place: None, bytes_before: 0 }
     }
 }
 
@@ -89,6 +92,14 @@ impl Chain {
             .range(self.position(indexes.start)..self.position(indexes.end.max(indexes.start)))
     }
 
+    /// How many of `indexes` are here, and their size, without a walk.
+    pub fn measure(&self, indexes: Range<u64>) -> (u64, u64) {
+        let mut slots = self.slots(indexes);
+        let Some(first) = slots.next() else { return (0, 0) };
+        let last = slots.next_back().unwrap_or(first);
+        (last.id.index - first.id.index + 1, last.bytes_before + last.size() - first.bytes_before)
+    }
+
     pub fn id_at(&self, index: u64) -> Option<LogId> {
         self.slot(index).map(|slot| slot.id).or(self.base.filter(|base| base.index == index))
     }
@@ -109,7 +120,7 @@ impl Chain {
     }
 
     /// Appends, in place of any entry at or after the slot's index.
-    pub fn push(&mut self, slot: Slot) {
+    pub fn push(&mut self, mut slot: Slot) {
         self.remove(self.position(slot.id.index)..self.slots.len());
         self.cached_from = self.cached_from.min(slot.id.index);
         let follows = self.last().is_none_or(|last| last.index + 1 == slot.id.index);
@@ -118,6 +129,7 @@ impl Chain {
             self.changes.push((slot.id.index, convert::members(&convert::decode(&slot.head))));
         }
         self.cached_bytes += slot.cached_bytes();
+        slot.bytes_before = self.slots.back().map_or(0, |last| last.bytes_before + last.size());
         self.slots.push_back(slot);
     }
 

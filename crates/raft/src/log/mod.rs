@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::{io, mem};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use rootbook_io::trace::{Meter, Tracer};
 use rootbook_io::{Disk, Entropy, Host, Lane, Workers};
@@ -116,7 +117,7 @@ impl Log {
             chain: found.chain,
             lost_up_to: found.lost_up_to,
             is_damaged: !is_empty && !found.damage.is_empty(),
-            pool: FilePool::new(found.files),
+            pool: FilePool::new(found.files, found.term_file),
             ..State::default()
         };
         self.update(|state| *state = loaded);
@@ -237,6 +238,29 @@ impl Log {
         self.tidy();
     }
 
+    /// Frees the files that the checkpoint covers, and any spare. Raft must be stopped since the load.
+    pub async fn shed(self: &Arc<Self>) -> io::Result<()> {
+        // Only the files of a damaged log show how far it once reached.
+        let is_whole = self.look(|state| !state.is_damaged && state.lost_up_to.is_none());
+        let Some(applied) = self.look(State::applied).filter(|_| is_whole) else { return Ok(()) };
+        self.purge(applied);
+        // The usual chores wait for a write, which a full disk may never take.
+        let files = self.state.lock().pool.take_spent(applied.index);
+        let disk = self.disk.clone();
+        let remove = move || files.iter().try_for_each(|it| disk.remove(&it.stamp.file_name()));
+        if let Err(error) = self.workers.run(Lane::Disk, remove).await {
+            tracing::warn!(%error, "could not delete a log file");
+        }
+        match self.look(|state| state.pool.is_term_in_the_way(applied.index)) {
+            true => self.try_the_disk().await,
+            false => Ok(()),
+        }
+    }
+
+    pub fn fail_as_full(&self) {
+        self.fail(Failure::Full);
+    }
+
     pub fn note_joined(&self) {
         self.update(|state| (state.joined, state.lost_up_to) = (true, None));
     }
@@ -316,10 +340,14 @@ impl Log {
 
     /// Starts to count the free bytes beyond the reserve.
     pub fn room(&self) -> impl Future<Output = u64> + Send + use<> {
-        let (disk, reserve) = (self.disk.clone(), self.settings.reserve_bytes);
+        let reserve = self.settings.reserve_bytes;
+        self.free_bytes().map(move |free| free.saturating_sub(reserve))
+    }
+
+    pub fn free_bytes(&self) -> impl Future<Output = u64> + Send + use<> {
+        let disk = self.disk.clone();
         // If the disk will not say, the write will.
-        let count = move || disk.free_bytes().map_or(u64::MAX, |free| free.saturating_sub(reserve));
-        self.workers.run(Lane::Disk, count)
+        self.workers.run(Lane::Disk, move || disk.free_bytes().unwrap_or(u64::MAX))
     }
 
     fn fail(&self, failure: Failure) {
@@ -496,11 +524,12 @@ impl Log {
             }
             self.disk.remove(&name)?;
         }
-        if !is_wanted || self.disk.free_bytes()? < size.saturating_add(self.settings.reserve_bytes)
-        {
+        if !is_wanted {
             return Ok(None);
         }
-        let created = LogFile::create(&*self.disk, stamp, size);
+        // With no next file, the one being written would grow for ever, and no purge could free it.
+        let has_room = self.disk.free_bytes()? >= size.saturating_add(self.settings.reserve_bytes);
+        let created = LogFile::create(&*self.disk, stamp, if has_room { size } else { 0 });
         if created.is_err() {
             let _may_not_exist = self.disk.remove(&stamp.file_name());
         }

@@ -19,6 +19,8 @@ pub struct FilePool {
     next_sequence: u64,
     /// Until the file being written has synced the term, a closed file holds the only copy.
     pub term_is_safe: bool,
+    /// The sequence of that file.
+    term_file: Option<u64>,
     pub spare: Option<Arc<LogFile>>,
     pub spare_wanted: bool,
     pub busy: bool,
@@ -30,9 +32,9 @@ pub enum Chore {
 }
 
 impl FilePool {
-    pub fn new(closed: Vec<Closed>) -> Self {
+    pub fn new(closed: Vec<Closed>, term_file: Option<u64>) -> Self {
         let next_sequence = closed.last().map_or(0, |last| last.file.stamp.sequence + 1);
-        Self { closed, next_sequence, ..Self::default() }
+        Self { closed, next_sequence, term_file, ..Self::default() }
     }
 
     pub fn close(&mut self, closed: Closed) {
@@ -50,6 +52,25 @@ impl FilePool {
         let first_needed = self.closed.iter().position(needed).unwrap_or(usize::MAX);
         (0..self.closed.len())
             .filter(move |&at| at < first_needed || self.closed[at].highest_index.is_none())
+    }
+
+    /// While no chore can be done: all spent files, oldest first, but for the one with the term.
+    pub fn take_spent(&mut self, purged: u64) -> Vec<Arc<LogFile>> {
+        let spent = self.spent(purged).map(|at| self.closed[at].file.clone());
+        let may_go = |file: &Arc<LogFile>| !self.term_is_safe && !self.has_term(file);
+        let spent = Vec::from_iter(spent.filter(may_go));
+        self.closed.retain(|closed| !spent.iter().any(|file| Arc::ptr_eq(file, &closed.file)));
+        spent
+    }
+
+    /// Whether a file of spent entries stays only for the term.
+    pub fn is_term_in_the_way(&self, purged: u64) -> bool {
+        let mut spent = self.spent(purged).map(|at| &self.closed[at]);
+        !self.term_is_safe && spent.any(|it| it.highest_index.is_some() && self.has_term(&it.file))
+    }
+
+    fn has_term(&self, file: &LogFile) -> bool {
+        Some(file.stamp.sequence) == self.term_file
     }
 
     /// A spent file holds account names, so it never waits: it is wiped for the spare, or deleted.

@@ -25,6 +25,8 @@ pub struct Recovered {
     /// The last entry that the files speak of, if the chain does not lead to it.
     pub lost_up_to: Option<LogId>,
     pub files: Vec<Closed>,
+    /// The sequence of the last file that states the term.
+    pub term_file: Option<u64>,
     pub unsynced: Vec<(Arc<LogFile>, Range<u64>)>,
     /// The sound files that hold entries, and where their records end.
     pub used: Vec<(Arc<LogFile>, u64)>,
@@ -68,7 +70,10 @@ impl Recovered {
         let mut highest_index = None;
         for Record { offset, header, head } in scan.records {
             match header.meaning {
-                Meaning::Term(term) => self.term = self.term.max(term),
+                Meaning::Term(term) => {
+                    self.term = self.term.max(term);
+                    self.term_file = Some(file.stamp.sequence);
+                }
                 Meaning::Synced { term, last } => {
                     self.term = self.term.max(term);
                     self.lost_up_to = Some(last);
@@ -79,7 +84,8 @@ impl Recovered {
                     highest_index = highest_index.max(Some(id.index));
                     let place = Some(Place { file: file.clone(), offset });
                     let body_bytes = header.body_bytes.into();
-                    let slot = Slot { id, kind, head, body_bytes, body: None, place };
+                    let slot =
+                        Slot { id, kind, head, body_bytes, body: None, place, bytes_before: 0 };
                     if !self.link(slot, previous_term) && self.damage.is_empty() {
                         self.note(&name, offset, format!("the entry before {id} is missing"));
                     }

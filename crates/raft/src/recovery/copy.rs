@@ -56,13 +56,11 @@ pub async fn reach(node: &Node, floor: &Floor) -> io::Result<bool> {
     Ok(true)
 }
 
-/// That peer's checkpoint, if it lies on this node's log.
+/// That peer's checkpoint, if its log has this node's newest commit.
 pub async fn checkpoint_of(node: &Node, name: &str) -> Option<Checkpoint> {
     let fetch = Fetch { floor: node.log.look(|state| state.committed)?, after: None };
     match ask(&node.transport.peer(name), fetch, node.settings.stall()).await.ok()? {
-        Piece::Checkpoint(Manifest { checkpoint, .. }) => {
-            node.log.look(|state| state.chain.holds(checkpoint.applied)).then_some(checkpoint)
-        }
+        Piece::Checkpoint(Manifest { checkpoint, .. }) => Some(checkpoint),
         _ => None,
     }
 }

@@ -14,12 +14,15 @@ use super::messages::{Append, Appended};
 use super::patience::Patience;
 use super::spares::Spares;
 use crate::Settings;
+use crate::backlog::Backlog;
 use crate::log::Logged;
 
 type Answers = channel::mpsc::UnboundedSender<io::Result<Appended>>;
 
 /// A message that is sent, or being sent, and not yet answered.
 struct Outstanding<'window> {
+    /// The index of the entry before it.
+    after: u64,
     bytes: u64,
     _room: SemaphorePermit<'window>,
 }
@@ -30,11 +33,12 @@ pub fn replicate(
     peer: &Peer,
     settings: &Settings,
     spares: &Spares,
+    backlog: &Backlog,
     requests: impl Stream<Item = (Append, Vec<Logged>)> + Send + Unpin,
 ) -> impl Stream<Item = io::Result<Appended>> + Send {
     let (answers, received) = channel::mpsc::unbounded();
     let pump = async move {
-        if let Err(error) = pump(peer, settings, spares, requests, &answers).await {
+        if let Err(error) = pump(peer, settings, spares, backlog, requests, &answers).await {
             let _reader_may_be_gone = answers.unbounded_send(Err(error));
         }
     };
@@ -45,6 +49,7 @@ async fn pump(
     peer: &Peer,
     settings: &Settings,
     spares: &Spares,
+    backlog: &Backlog,
     requests: impl Stream<Item = (Append, Vec<Logged>)> + Unpin,
     answers: &Answers,
 ) -> io::Result<()> {
@@ -53,7 +58,7 @@ async fn pump(
     let window = Semaphore::new(window_bytes(settings) as usize);
     let (sent, outstanding) = mpsc::unbounded_channel();
     let sending = send(writer, settings, requests, &window, sent);
-    let receiving = receive(reader, settings, &connection.patience, outstanding, answers);
+    let receiving = receive(reader, settings, &connection.patience, backlog, outstanding, answers);
     future::try_join(sending, receiving).await?;
     connection.give_back().await;
     Ok(())
@@ -74,8 +79,9 @@ async fn send<'window>(
         let bytes: u64 = entries.iter().map(Logged::size).sum();
         let room = window.acquire_many(bytes.min(window_bytes(settings)) as u32).await;
         let _room = room.expect("the window is never closed");
+        let after = append.previous.map_or(0, |id| id.index);
         // First, so that the wait for its answer bounds the write too.
-        sent.send(Outstanding { bytes, _room }).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        sent.send(Outstanding { after, bytes, _room }).map_err(|_| io::ErrorKind::BrokenPipe)?;
         frame::write(&mut writer, frame::encode(&append, &entries)).await?;
     }
     Ok(())
@@ -85,6 +91,7 @@ async fn receive(
     reader: impl AsyncRead + Unpin,
     settings: &Settings,
     patience: &Patience,
+    backlog: &Backlog,
     mut outstanding: mpsc::UnboundedReceiver<Outstanding<'_>>,
     answers: &Answers,
 ) -> io::Result<()> {
@@ -104,7 +111,14 @@ async fn receive(
         };
         let Some(oldest) = next else { return Ok(()) };
         let (allowed, began) = (patience.allowed(settings.stall(), oldest.bytes), Instant::now());
-        let answered = timeout(allowed, frame::read(&mut reader)).await;
+        let answered = tokio::select! {
+            biased;
+            () = backlog.until_left_behind(oldest.after) => {
+                tracing::warn!("a follower is too far behind for the log, and gets a checkpoint");
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+            answered = timeout(allowed, frame::read(&mut reader)) => answered,
+        };
         let (answer, _) = answered.inspect_err(|_| patience.note_time_out())??;
         patience.note_answer(oldest.bytes, began.elapsed(), allowed);
         answers.unbounded_send(Ok(answer)).map_err(|_| io::ErrorKind::BrokenPipe)?;

@@ -149,8 +149,11 @@ impl Node {
 /// Passes entries on as they arrive, and answers each message once it is synced.
 async fn follow(node: Arc<Node>, connection: Box<dyn Stream>) {
     let (reader, mut writer) = tokio::io::split(connection);
+    let backlog = &*node.backlog;
     let requests = stream::unfold(BufReader::new(reader), |mut reader| async move {
         let (append, entries): (Append, _) = frame::read(&mut reader).await.ok()?;
+        // A refusal would have the leader send its whole window again and again.
+        backlog.until_room_for(&append, &entries).await;
         Logged::follow(append.previous, &entries).then_some(((append, entries), reader))
     });
     let results = requests.map(|(append, entries)| {

@@ -20,6 +20,20 @@ fn nor_does_any_while_the_members_change() {
     for_each_seed(async |cluster| run(cluster, true).await);
 }
 
+#[test]
+fn nor_does_any_while_state_machines_are_too_slow_for_the_log() {
+    for_each_seed(async |mut cluster| {
+        cluster.settings.backlog_entries = 8;
+        for node in cluster.all() {
+            let delay_ms = cluster.dice.choice([0, 20, 60]).unwrap();
+            cluster.nodes[node].machine_delay_ms.store(delay_ms, Relaxed);
+            cluster.kill(node);
+        }
+        cluster.start_all().await;
+        run(cluster, false).await;
+    });
+}
+
 /// Adds a node, or goes on removing one, and keeps three to six listed.
 async fn change_members(cluster: &mut Cluster, leaving: &mut Option<usize>) {
     let listed = Vec::from_iter(cluster.all().filter(|&node| cluster.nodes[node].is_listed));
@@ -103,6 +117,7 @@ async fn run(mut cluster: Cluster, changes_members: bool) {
             pause(cluster.dice.u64(..40)).await;
         }
     }
+    cluster.nodes.iter().for_each(|node| node.machine_delay_ms.store(0, Relaxed));
     // Restarting also clears any disk fault that is still to come.
     cluster.all().for_each(|node| cluster.kill(node));
     repair(&mut cluster).await;

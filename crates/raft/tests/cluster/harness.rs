@@ -64,6 +64,8 @@ impl Drop for Process {
 pub struct Node {
     pub disk: MemoryDisk,
     pub disk_delay_ms: Arc<AtomicU64>,
+    /// How long its state machine takes over each event.
+    pub machine_delay_ms: Arc<AtomicU64>,
     /// Whether it takes no new stream of entries. Heartbeats still arrive.
     pub refuses_streams: Arc<AtomicBool>,
     pub process: Option<Process>,
@@ -77,6 +79,7 @@ impl Node {
         Self {
             disk: MemoryDisk::new(),
             disk_delay_ms: Arc::new(AtomicU64::new(2)),
+            machine_delay_ms: Arc::default(),
             refuses_streams: Arc::default(),
             process: None,
             address: format!("{name}:1"),
@@ -208,7 +211,8 @@ impl Cluster {
         };
         tokio::spawn(transport.listen().await?.serve(handler, dead.clone()));
         let (sender, applied) = watch::channel(Applied::default());
-        let machine = tokio::spawn(machine::run(log.clone(), events, sender, self.history.clone()));
+        let (history, delay_ms) = (self.history.clone(), self.nodes[node].machine_delay_ms.clone());
+        let machine = tokio::spawn(machine::run(log.clone(), events, sender, history, delay_ms));
         self.nodes[node].process = Some(Process { log, transport, applied, machine, dead });
         Ok(())
     }

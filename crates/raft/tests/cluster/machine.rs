@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use rootbook_raft::{Checkpoint, Command, Consensus, Entry, Event, Events, LogId};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 /// Every commit that any node has ever reported, by index.
 pub type History = Arc<Mutex<BTreeMap<u64, (LogId, Option<u64>)>>>;
@@ -17,6 +20,8 @@ pub struct Applied {
     pub numbers: Vec<u64>,
     pub restores: usize,
     pub truncations: usize,
+    /// The most entries that it has held without knowing them to be committed.
+    pub most_pending: usize,
 }
 
 impl Applied {
@@ -44,9 +49,14 @@ pub async fn run(
     mut events: Events,
     applied: watch::Sender<Applied>,
     history: History,
+    delay_ms: Arc<AtomicU64>,
 ) {
     let mut pending = VecDeque::<Entry>::new();
     while let Some(event) = events.next().await {
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_millis(delay_ms.load(Relaxed)) {
+            sleep(Duration::from_millis(10)).await;
+        }
         applied.send_modify(|applied| match event {
             Event::Restore(Checkpoint { applied: id, state }) => {
                 pending.clear();
@@ -61,6 +71,7 @@ pub async fn run(
                 assert!(entry.id > previous && entry.id.index > previous.index);
                 assert!(entry.command.is_some() == (entry.id.term == previous.term));
                 pending.push_back(entry);
+                applied.most_pending = applied.most_pending.max(pending.len());
             }
             Event::Truncated { from } => {
                 assert!(from > applied.id.unwrap().index, "a committed entry was truncated");

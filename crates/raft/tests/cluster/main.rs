@@ -1,5 +1,6 @@
 //! Several nodes together: real log files, calls and Raft, on a simulated disk, network and clock.
 
+mod backlogs;
 mod bad_sectors;
 mod bursts;
 mod chaos;
