@@ -44,6 +44,8 @@ pub struct Replica<R = OpenRecord> {
     /// Rotates the source that is asked for pieces first. It outlasts a restore, which may end
     /// without the piece that it failed to get.
     pub(crate) failed_fetches: usize,
+    /// It outlasts a restore, since after a long one the log gives a checkpoint, and so a second.
+    pub(crate) download: crate::restore::Download,
     pub(crate) has_tried_caches: bool,
     /// Only an auditor has any.
     pub(crate) leaf_settings: Option<LeafSettings>,
@@ -81,6 +83,7 @@ impl<R: StoredRecord> Replica<R> {
             hurry: Hurry::default(),
             last_batch_rows: 0,
             failed_fetches,
+            download: Default::default(),
             has_tried_caches: false,
             leaf_settings: None,
             refits: Refits::default(),
@@ -164,6 +167,7 @@ impl<R: StoredRecord> Replica<R> {
             && published.table.get(first..)?.starts_with(&staged.table);
         let info = BatchInfo::new(published, staged.assets.clone()).ok().filter(|_| is_staged)?;
         self.unpublished.pop_front();
+        self.download.forget();
         self.advance(&info);
         Some(self.show())
     }

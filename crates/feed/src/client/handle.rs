@@ -28,7 +28,14 @@ const MEASURING_PAUSES: RangeInclusive<Duration> =
 
 /// Cheap to clone. Each request tries every source once, the best first.
 #[derive(Clone)]
-pub struct FeedClient(pub(super) Arc<Shared>, pub(super) Sources);
+pub struct FeedClient(pub(super) Arc<Shared>, pub(super) Sources, Depth);
+
+/// How far back a source looks for a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Depth {
+    ByRole,
+    Store,
+}
 
 pub(super) struct Shared {
     pub(super) transport: Transport,
@@ -98,12 +105,17 @@ impl FeedClient {
             seen,
             assets,
         };
-        Self(Arc::new(shared), sources)
+        Self(Arc::new(shared), sources, Depth::ByRole)
     }
 
     /// A client of other sources, which shares all that this one has seen.
     pub(crate) fn reading(&self, sources: Sources) -> Self {
-        Self(self.0.clone(), sources)
+        Self(self.0.clone(), sources, self.2)
+    }
+
+    /// A client that has its sources read old batches from the store, whatever this node's role.
+    pub fn reaching_the_store(&self) -> Self {
+        Self(self.0.clone(), self.1, Depth::Store)
     }
 
     /// Has [`Sources::Upstream`] leave this ledger node for last.
@@ -241,7 +253,9 @@ impl FeedClient {
         // These have nothing to gain from the distant past, and no root may wait for the store.
         let transport = &self.0.transport;
         match transport.roster().named(transport.name()).map(|member| member.role) {
-            Some(Role::Ledger | Role::Worker | Role::Relay) => call.header(CACHED_ONLY, "1"),
+            Some(Role::Ledger | Role::Worker | Role::Relay) if self.2 == Depth::ByRole => {
+                call.header(CACHED_ONLY, "1")
+            }
             _ => call,
         }
     }

@@ -20,7 +20,7 @@ pub enum RestoreError {
 /// What a tree is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Duty {
-    /// It takes no pieces from the store, since it is sent only the deltas that caches have.
+    /// It takes no pieces from the store, and only such deltas as follow the pieces that it has fetched.
     Ledger,
     /// It replays every batch that is kept.
     Auditing,

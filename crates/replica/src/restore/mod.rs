@@ -38,7 +38,7 @@ use loader::SliceLoader;
 use merged::Stride;
 pub use piece::PieceReader;
 use sources::{Deltas, contradiction};
-pub use sources::{SavedBatches, Sources};
+pub use sources::{Download, SavedBatches, Sources};
 
 use crate::batch_info::{BatchInfo, require_same};
 use crate::refit::only_crowded;
@@ -53,6 +53,9 @@ const STOPGAP_AFTER: Duration = Duration::from_secs(1);
 /// A segment that failed is tried again while its slice is not to be had, since the disk may only have
 /// stumbled, and the peers' with it.
 const REREAD_AFTER: Duration = Duration::from_secs(3);
+
+const OUTDATED: &str =
+    "no source gives the delta that its oldest slices need, so it fetches those anew";
 
 /// One restore, over all its attempts.
 struct Restore<'a, R> {
@@ -87,7 +90,8 @@ impl<R: StoredRecord> Replica<R> {
         at_least: BatchNumber,
     ) -> Result<Pinned<R>, RestoreError> {
         let goal = Goal::at_least(at_least);
-        let repaired = self.reach(&Sources::new(feed, archive, R::FORM), &goal, &drop).await?;
+        let sources = Sources::new(feed, archive, R::FORM).following(&self.download);
+        let repaired = self.reach(&sources, &goal, &drop).await?;
         Ok(self.show_repaired(&repaired))
     }
 
@@ -148,7 +152,12 @@ impl<R: StoredRecord> Restore<'_, R> {
             match self.attempt().await {
                 Ok(()) => return Ok(()),
                 Err(AttemptError::Final(error)) => return Err(error),
-                Err(AttemptError::Outdated) => self.is_outdated = true,
+                Err(AttemptError::Outdated) => {
+                    if last_cause.replace(OUTDATED.into()).as_deref() != Some(OUTDATED) {
+                        tracing::info!("{OUTDATED}");
+                    }
+                    self.is_outdated = true;
+                }
                 Err(AttemptError::Transient(cause)) => {
                     if last_cause.replace(cause.clone()).as_ref() != Some(&cause) {
                         tracing::info!(cause, "the restore is held up, and will try again");
@@ -349,8 +358,13 @@ impl<R: StoredRecord> Restore<'_, R> {
         let refits = &self.replica.refits;
         let fetch = |(slice, from)| loader.fetch::<R>(slice, refits.choice(slice), from, attempt);
         let fetches = wanted.into_iter().map(fetch);
-        let outcome =
-            gather(Vec::from_iter(fetches), at_once, |slice| self.take(slice, range)).await;
+        let mut since = Instant::now();
+        let outcome = gather(Vec::from_iter(fetches), at_once, |slice| {
+            let took = std::mem::replace(&mut since, Instant::now()).elapsed();
+            self.sources.download.iter().for_each(|it| it.note_piece(slice.batch(), took));
+            self.take(slice, range)
+        });
+        let outcome = outcome.await;
         outcome.inspect_err(|_| self.replica.failed_fetches += 1)
     }
 

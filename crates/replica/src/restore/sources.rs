@@ -37,11 +37,36 @@ const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
 /// and what it gives is yet to be checked.
 pub type SavedBatches = Arc<dyn Fn(BatchNumber, SliceRange) -> Option<Batch> + Send + Sync>;
 
+/// The pieces that a tree has fetched since it was last level.
+///
+/// The caches may drop their deltas while the other pieces come, and would do so again during any new
+/// download. So those deltas are read from the store, and awaited for as long as the pieces took.
+#[derive(Clone, Default)]
+pub struct Download(Arc<Mutex<Option<(BatchNumber, Duration)>>>);
+
+impl Download {
+    pub fn note_piece(&self, batch: BatchNumber, took: Duration) {
+        let mut download = self.0.lock();
+        let (oldest, before) = download.unwrap_or((batch, Duration::ZERO));
+        *download = Some((oldest.min(batch), before + took));
+    }
+
+    pub fn forget(&self) {
+        *self.0.lock() = None;
+    }
+
+    fn patience_for(&self, batch: BatchNumber) -> Option<Duration> {
+        self.0.lock().filter(|(oldest, _)| *oldest <= batch).map(|(_, took)| took)
+    }
+}
+
 pub struct Sources<'a> {
     pub feed: &'a FeedClient,
     archive: Option<&'a DeltaCache>,
     form: Form,
     may_skip: bool,
+    /// `None` where no wait for a batch ever ends.
+    pub download: Option<Download>,
     /// Where a follower [keeps a table](kept_table).
     table_keeper: Option<Host>,
     saved: Option<(Host, SavedBatches, BatchNumber)>,
@@ -62,6 +87,7 @@ impl<'a> Sources<'a> {
             archive,
             form,
             may_skip: false,
+            download: None,
             table_keeper: None,
             saved: None,
             last_delta_bytes: AtomicU64::new(0),
@@ -71,7 +97,23 @@ impl<'a> Sources<'a> {
 
     /// If new pieces are as good as a replay, old batches are not waited for while the store is away.
     pub fn skipping_if(self, may_skip: bool) -> Self {
-        Self { may_skip, ..self }
+        Self { may_skip, download: may_skip.then(Download::default), ..self }
+    }
+
+    /// For the ledger's own trees, which otherwise ask only caches.
+    pub fn following(self, download: &Download) -> Self {
+        Self { download: Some(download.clone()), ..self }
+    }
+
+    fn patience_for(&self, batch: BatchNumber) -> Option<Duration> {
+        self.download.as_ref()?.patience_for(batch)
+    }
+
+    fn feed_for(&self, batch: BatchNumber) -> FeedClient {
+        match self.patience_for(batch) {
+            Some(_) => self.feed.reaching_the_store(),
+            None => self.feed.clone(),
+        }
     }
 
     pub fn with_table_on(self, host: &Host) -> Self {
@@ -138,18 +180,25 @@ impl<'a> Sources<'a> {
         batch: BatchNumber,
         request: impl Future<Output = Result<T, FeedError>>,
     ) -> Result<T, FeedError> {
-        if !self.may_skip {
+        let Some(least) = self.patience_for(batch).or(self.may_skip.then_some(Duration::ZERO))
+        else {
             return request.await;
-        }
+        };
         let mut request = pin!(request);
         let excess = self.last_delta_bytes.load(Relaxed).saturating_sub(USUAL_DELTA_BYTES);
-        let patience = Duration::from_secs(excess / SLOWEST_BYTES_PER_S);
-        if !patience.is_zero()
+        let patience = Duration::from_secs(excess / SLOWEST_BYTES_PER_S).max(least);
+        let answer = if !patience.is_zero()
             && let Ok(answer) = timeout(patience, &mut request).await
         {
-            return self.feed.unless_uncached(batch, ready(answer)).await;
+            self.feed.unless_uncached(batch, ready(answer)).await
+        } else {
+            self.feed.unless_uncached(batch, request).await
+        };
+        // Or each slice would wait for the store in its turn.
+        if matches!(answer, Err(FeedError::Gone)) {
+            self.download.iter().for_each(Download::forget);
         }
-        self.feed.unless_uncached(batch, request).await
+        answer
     }
 
     /// Any header of the ledger.
@@ -166,7 +215,7 @@ impl<'a> Sources<'a> {
         {
             return Ok(published);
         }
-        match self.feed.published(batch).await {
+        match self.feed_for(batch).published(batch).await {
             Err(error @ FeedError::Unavailable(_)) => {
                 Box::pin(self.own_table(batch)).await.ok_or(error)
             }
@@ -222,7 +271,9 @@ impl<'a> Sources<'a> {
     pub async fn archive(&self, batch: BatchNumber) -> Result<(), FeedError> {
         match self.archive {
             Some(archive) if archive.published(batch).await.is_err() => {
-                self.keep(&self.feed.batch(batch, Form::Open, None).await?).await
+                let feed = self.feed_for(batch);
+                self.keep(&self.unless_skipped(batch, feed.batch(batch, Form::Open, None)).await?)
+                    .await
             }
             _ => Ok(()),
         }
@@ -281,7 +332,7 @@ impl Deltas<'_> {
     /// `None` if the archive has come by the batch meanwhile. A stream waits for its sources for ever,
     /// while the archive is mended from the store too.
     async fn next_fetched(&mut self) -> Result<Option<Batch>, FeedError> {
-        let Sources { feed, archive, form, .. } = *self.sources;
+        let Sources { archive, form, .. } = *self.sources;
         let (number, range) = (self.last.header.batch + 1, self.range);
         let regained = async {
             let Some(archive) = archive else { return pending().await };
@@ -292,7 +343,8 @@ impl Deltas<'_> {
         };
         // An archive takes only whole batches.
         let range = archive.is_none().then_some(range);
-        let stream = self.stream.get_or_insert_with(|| feed.follow(self.last, form, range));
+        let follow = || self.sources.feed_for(number).follow(self.last, form, range);
+        let stream = self.stream.get_or_insert_with(follow);
         let batch = tokio::select! {
             biased;
             batch = self.sources.unless_skipped(number, stream.next()) => batch?,

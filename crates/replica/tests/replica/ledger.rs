@@ -302,3 +302,33 @@ async fn a_segment_that_could_not_be_read_is_read_again_while_no_peer_has_its_sl
     let node = tokio::time::timeout(Duration::from_secs(120), starting).await.unwrap();
     prove_everything(&node.replica.reader(), &chain, BatchNumber(0));
 }
+
+/// The caches had dropped the pieces' deltas by the time that the last piece had come, and so again
+/// after each new download.
+#[tokio::test(start_paused = true)]
+async fn the_deltas_of_fetched_pieces_come_from_the_store_and_no_older_ones() {
+    let mut chain = Chain::new(2, 200);
+    chain.grow(30);
+    let mut world = World::new(chain.clone(), 2).await;
+    // As a ledger node does, a relay asks only caches.
+    world.caller = "relay-2";
+    let mut node = Node::start(&world, &found(&chain), BatchNumber(2)).await;
+    world.feed_server().cached_from = BatchNumber(13);
+    world.feed_server().pieces = [15, 14, 13, 13].map(BatchNumber).into();
+    let (feed, server) = (world.feed(&node.host), world.feed_servers[0].clone());
+    let drop_deltas = async {
+        while server.lock().pieces_served.len() < 4 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        server.lock().cached_from = BatchNumber(28);
+    };
+    let restore = async {
+        for goal in [20, 30].map(BatchNumber) {
+            node.replica.restore(&feed, Some(&node.archive), goal).await.unwrap();
+        }
+    };
+    let both = async { tokio::join!(restore, drop_deltas) };
+    tokio::time::timeout(Duration::from_secs(60), both).await.expect("it never ended");
+    assert_eq!(world.feed_server().pieces_served.len(), 4, "each slice is fetched once");
+    prove_everything(&node.replica.reader(), &chain, BatchNumber(30));
+}

@@ -40,6 +40,8 @@ pub struct FeedServerState {
     pub has_store: bool,
     /// If so, `kept_from` is where its cache begins, and it cannot say what became of earlier batches.
     pub is_store_away: bool,
+    /// Batches before this one are given only to those who will wait for the store.
+    pub cached_from: BatchNumber,
     pub tamper: Option<Tamper>,
     /// The slices whose pieces have been asked for.
     pub pieces_served: Vec<usize>,
@@ -67,6 +69,7 @@ impl TestServer {
             next_pieces: VecDeque::new(),
             has_store: false,
             is_store_away: false,
+            cached_from: BatchNumber(0),
             tamper: None,
             pieces_served: Vec::new(),
             posting_time: Duration::ZERO,
@@ -87,6 +90,15 @@ impl TestServer {
 
     async fn handle(self, request: Request) -> Result<Response, Refusal> {
         let is_in_doubt = self.lock().is_store_away && !request.headers().contains_key(CACHED_ONLY);
+        let batch = match segments(request.uri())[1..] {
+            ["stream", _] => query(request.uri(), "from")?,
+            ["batches", batch, ..] => batch.parse().ok(),
+            _ => None,
+        };
+        let is_uncached = batch.is_some_and(|batch: BatchNumber| batch < self.lock().cached_from);
+        if is_uncached && request.headers().contains_key(CACHED_ONLY) {
+            return Err(Refusal::gone("only the store has it"));
+        }
         self.answer(request).await.map_err(|refusal| match refusal.status {
             StatusCode::GONE if is_in_doubt => Refusal::unavailable("the store does not answer"),
             _ => refusal,

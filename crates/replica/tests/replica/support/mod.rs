@@ -23,7 +23,7 @@ pub use feed_server::{FeedServerState, TestServer};
 
 pub struct World {
     pub feed_servers: Vec<TestServer>,
-    /// Who calls: `follower`, or else `other`.
+    /// Who calls: `follower`, or else another member.
     pub caller: &'static str,
     network: Arc<dyn Network>,
     roster: Roster,
