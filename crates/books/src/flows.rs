@@ -9,7 +9,7 @@ use crate::{Cause, Error, Input};
 
 /// From `asset,flow`. An asset that comes twice has the sum.
 pub fn read_flows(input: Input) -> Result<Flows, Error> {
-    let AssetTable { rows, notation } = AssetTable::read(input, &["asset", "flow"])?;
+    let AssetTable { rows, notation, .. } = AssetTable::read(input, &["asset", "flow"])?;
     let mut flows = Flows::default();
     for (line, [asset, flow]) in rows {
         add(&mut flows, &asset, &flow, notation).map_err(|cause| cause.at(line))?;

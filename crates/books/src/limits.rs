@@ -11,12 +11,12 @@ pub const OTHER_ASSETS: &str = "*";
 
 /// An empty cell is no limit. A header with no rows is no limits at all.
 pub fn read_limits(input: Input) -> Result<BatchLimits, Error> {
-    let AssetTable { rows, notation } = AssetTable::read(input, &LIMITS_COLUMNS)?;
+    let AssetTable { rows, notation, cut_line } = AssetTable::read(input, &LIMITS_COLUMNS)?;
     let mut all = BatchLimits::default();
     for (line, row) in rows {
         add(&mut all, row, notation).map_err(|cause| cause.at(line))?;
     }
-    Ok(all)
+    cut_line.map_or(Ok(all), |line| Err(Cause::LastRowCutShort.at(line)))
 }
 
 fn add(all: &mut BatchLimits, row: [String; 5], notation: Notation) -> Result<(), Cause> {

@@ -65,8 +65,11 @@ fn limits_read_alike_or_their_fault_is_named() {
         ("BTC,,-1", "line 2: a limit has no sign"),
         ("BTC,1,000,5,7", "line 2: `balanced` must"),
         ("BTC,none", "line 2: the amount is not"),
+        ("ETH,1\nBTC,500,5", "line 3: this row lacks its last cells"),
     ] {
         let said = read_limits(input(&format!("{header}{rows}"))).unwrap_err().to_string();
         assert!(said.starts_with(message), "{rows}: {said}");
     }
+    let sorted = read_limits(input(&format!("ADA,,,,yes\n{header}BTC,1\n"))).unwrap_err();
+    assert!(sorted.to_string().starts_with("line 1: the header must"), "{sorted}");
 }

@@ -50,6 +50,35 @@ fn a_column_that_may_change_a_rows_meaning_is_refused_by_name_until_the_columns_
     }
 }
 
+/// Only whole names were once compared, so each of these saved a credit.
+#[test]
+fn each_word_of_a_name_is_judged_and_each_value_of_a_type_or_state() {
+    let columns = "order_side=sell;Side (B/S)=S;transfer_direction=out;dr_cr_flag=DR;amount_sign=-;\
+        taker_side=1;side_1=B;Dr/Cr Indicator=D;debit_credit_flag=D;ORDERSIDE=2;takerSide=ask;isBuy=false;\
+        is_withdrawal=true;payment_instruction_level_debit_credit_indicator=DBIT;\
+        transfer_type=withdrawal;posting_type=debit;type=sell;ordertype=MARKET_SELL;Type Code=D;\
+        event_type=CryptoWithdrawal;category=transfer out;order_status=cancelled;withdrawal_status=failed;\
+        payment_state=Declined;cancelled_at=2027-01-05;reversed_at=2027-01-05;cancelTime=1799;\
+        amount_scale=8;sub_account_name=margin";
+    for (name, value) in columns.split(';').map(|it| it.split_once('=').unwrap()) {
+        for file in both(name, value, "5") {
+            let said = read(&file, "");
+            assert!(said.contains(&format!("the column `{}", &name[..4])), "{file}: {said}");
+        }
+    }
+    let harmless = "transfer_type=deposit;order_status=filled;cancelled_at=;reversed_at=NULL;\
+        sign_up_date=2027;seller_id=7;deposit_address=bc1;failed_logins=3;state=DE;\
+        event_description=cashed out;account_type=spot;fee_currency=BTC";
+    for (name, value) in harmless.split(';').map(|it| it.split_once('=').unwrap()) {
+        for file in both(name, value, "5") {
+            assert_eq!(read(&file, ""), "Changes kim/BTC=5", "{file}");
+        }
+    }
+    for file in both("order_type", "sell", "-5") {
+        assert_eq!(read(&file, ""), "Changes kim/BTC=-5");
+    }
+}
+
 #[test]
 fn harmless_columns_pass() {
     let names = "id note memo name email updated_at timestamp shop inside operation_id credit_limit \

@@ -18,6 +18,8 @@ const MOST_MIB: usize = 4;
 pub(crate) struct AssetTable<const N: usize> {
     pub rows: Vec<(u64, [String; N])>,
     pub notation: Notation,
+    /// The last row's, if that lacks both its last cells and its line break.
+    pub cut_line: Option<u64>,
 }
 
 impl<const N: usize> AssetTable<N> {
@@ -26,9 +28,10 @@ impl<const N: usize> AssetTable<N> {
         let whole = whole(input)?;
         let text = whole.text()?.trim_start_matches(BYTE_ORDER_MARK);
         let (mut cells, separator, places) = header(text, names)?;
-        let mut rows = Vec::new();
+        let (mut rows, mut cut_line) = (Vec::new(), None);
         while let Some((line, record)) = cells.next_row() {
-            let Record { cells, .. } = record.map_err(|cause| cause.at(line))?;
+            let Record { cells, text, .. } = record.map_err(|cause| cause.at(line))?;
+            let is_short = places.iter().skip(cells.len()).any(Option::is_some);
             let mut row = [const { String::new() }; N];
             for (at, cell) in cells.iter().enumerate().filter(|(_, cell)| !cell.is_blank()) {
                 let place = places.get(at).copied().flatten().ok_or(Cause::UnnamedCell.at(line))?;
@@ -36,6 +39,7 @@ impl<const N: usize> AssetTable<N> {
             }
             if row.iter().any(|cell| !cell.is_empty()) {
                 rows.push((line, row));
+                cut_line = (is_short && !text.ends_with(['\n', '\r'])).then_some(line);
             }
         }
         let mut amounts = rows.iter().flat_map(|(_, row)| &row[1..]);
@@ -44,7 +48,7 @@ impl<const N: usize> AssetTable<N> {
             _ => (amounts.find_map(|cell| DecimalMark::shown_by(cell)))
                 .map_or(Notation::Unknown, Notation::Seen),
         };
-        Ok(Self { rows, notation })
+        Ok(Self { rows, notation, cut_line })
     }
 }
 
@@ -78,7 +82,11 @@ fn header<'a>(
             let places = Vec::from_iter(found.iter().map(place));
             let known = (0..names.len()).filter(|at| places.contains(&Some(*at))).count();
             // Sorting can move a header down, and the rows above it must not pass for a title.
-            let is_row = filled > 1 && found.iter().any(|cell| DecimalMark::reads(cell));
+            let is_value = |cell: &&str| {
+                let is_word = |word: &&str| cell.eq_ignore_ascii_case(word);
+                DecimalMark::reads(cell) || ["yes", "no", "true", "false"].iter().any(is_word)
+            };
+            let is_row = filled > 1 && found.iter().any(is_value);
             if places.contains(&Some(0)) && known == filled && known > 1 {
                 return Ok((cells, separator, places));
             } else if is_row || (places.contains(&Some(0)) && filled > 1) {

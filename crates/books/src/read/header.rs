@@ -23,7 +23,7 @@ pub struct Header<'a> {
     pub next_line: u64,
     text: &'a str,
     /// As the file spells them.
-    names: Vec<String>,
+    pub names: Vec<String>,
     /// How many it has of an account, an asset and an amount.
     fullness: usize,
 }

@@ -1,6 +1,7 @@
 //! JSON Lines: one object a line, with the CSV columns as its keys.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::{fmt, mem};
 
 use rootbook_submit::Kind;
@@ -113,6 +114,12 @@ pub fn recognise(
     Object::parse(first, columns, wanted)
         .map(|(_, kind)| Some((kind, line)))
         .map_err(|cause| cause.at(line))
+}
+
+/// Those of the first row.
+pub fn keys(text: &str) -> Vec<String> {
+    let first = lines(text, 1).next().and_then(|(_, line)| serde_json::from_str(line).ok());
+    first.map_or(Vec::new(), |it: BTreeMap<String, de::IgnoredAny>| it.into_keys().collect())
 }
 
 pub fn rows(

@@ -18,6 +18,7 @@ mod source;
 mod spare;
 mod stream;
 mod table;
+mod words;
 
 use std::io::Read;
 use std::path::Path;
@@ -40,6 +41,8 @@ pub use source::{Ending, Source};
 pub use stream::{Mark, StreamReader};
 use table::Table;
 
+const MOST_NAMES_SHOWN: usize = 100;
+
 /// A file or stream that has not been read yet.
 pub struct Input {
     stream: Box<dyn Read + Send>,
@@ -48,6 +51,7 @@ pub struct Input {
     decimal_mark: Option<DecimalMark>,
     columns: Columns,
     ending: Ending,
+    tell_ignored: Option<fn(&[String])>,
 }
 
 impl Input {
@@ -65,6 +69,7 @@ impl Input {
             decimal_mark: None,
             columns: Columns::default(),
             ending: Ending::Closed,
+            tell_ignored: None,
         }
     }
 
@@ -86,6 +91,11 @@ impl Input {
         Self { columns, ..self }
     }
 
+    /// Unless the columns are stated, `tell` gets any spare ones of the header or the first row.
+    pub fn telling_ignored(self, tell: fn(&[String])) -> Self {
+        Self { tell_ignored: Some(tell), ..self }
+    }
+
     /// A way to read it again and again. `None` for a pipe.
     pub(crate) fn rereader(&self) -> Option<Rereader> {
         let (source, decimal_mark, ending) = (self.file.clone()?, self.decimal_mark, self.ending);
@@ -105,6 +115,9 @@ impl Input {
         let mut blocks = Blocks::new(self.stream);
         let layout =
             Layout::find(&mut blocks, self.ending, self.decimal_mark, &self.columns, wanted)?;
+        if let Some(tell) = self.tell_ignored.filter(|_| !layout.ignored.is_empty()) {
+            tell(&layout.ignored);
+        }
         Ok((layout, blocks))
     }
 }
@@ -145,6 +158,8 @@ pub(crate) struct Layout {
     /// The header, or the first row if there is none.
     pub kind_line: u64,
     notation: Notation,
+    /// The names of the first few spare columns, fit to show.
+    ignored: Vec<String>,
 }
 
 impl Layout {
@@ -160,13 +175,13 @@ impl Layout {
         let text = first.text()?.trim_start_matches(BYTE_ORDER_MARK);
         let explain = |error| columns.explain(error);
         let first_object = json_lines::recognise(text, columns, wanted).map_err(explain)?;
-        let (format, kind, kind_line, rows, first_line) = match first_object {
-            Some((kind, line)) => (Format::JsonLines, kind, line, text, 1),
+        let (format, kind, kind_line, rows, first_line, names) = match first_object {
+            Some((kind, line)) => (Format::JsonLines, kind, line, text, 1, json_lines::keys(text)),
             None => {
-                let Header { table, line, below, next_line, .. } =
+                let Header { table, line, below, next_line, names, .. } =
                     Header::find(text, columns, wanted).map_err(explain)?;
                 let kind = table.kind;
-                (Format::Table(table), kind, line, below, next_line)
+                (Format::Table(table), kind, line, below, next_line, names)
             }
         };
         // A row of JSON that is cut short lacks its brace.
@@ -174,9 +189,11 @@ impl Layout {
             (blocks.quotes_join_lines, blocks.if_no_last_break) = (true, ending.doubt());
         }
         blocks.put_back(first_line, rows.as_bytes());
-        let columns = columns.clone();
-        let mut layout =
-            Self { format, wanted, columns, kind, kind_line, notation: Notation::Unknown };
+        let is_spare = |name: &&String| !name.is_empty() && columns.role_of(name).is_none();
+        let spare = names.iter().filter(is_spare).filter(|_| !columns.are_stated());
+        let ignored = spare.take(MOST_NAMES_SHOWN).map(|name| spare::shown(name)).collect();
+        let (columns, notation) = (columns.clone(), Notation::Unknown);
+        let mut layout = Self { format, wanted, columns, kind, kind_line, notation, ignored };
         layout.notation = match decimal_mark {
             Some(mark) => Notation::Stated(mark),
             None => layout.notation_of(rows),

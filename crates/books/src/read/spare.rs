@@ -1,14 +1,30 @@
 //! Spare columns that may change what a row means, and so cannot be dropped in silence.
 //!
-//! Names are compared by their letters and digits alone, so `__deleted`, `Deleted` and `_DELETED` are one.
+//! A whole name is compared by its letters and digits alone, so `__deleted`, `Deleted` and `_DELETED` are
+//! one. Then each of its words is judged, so `order_side` is a `side`.
 
 use rootbook_submit::Kind;
 
 use super::row::Wanted;
+use super::words::{Word, words};
 use crate::error::{Cause, Meaning};
 
 /// A longer name is prose, such as a question in a form.
 const LONGEST_NAME: usize = 40;
+const MOST_WORDS: usize = 8;
+
+const SIDES: &str = "side sides sign direction dir debit credit dr cr drcr crdr dc buysell inout \
+    buy sell buyer seller deposit withdrawal negative";
+/// After one of those, these name something else, as in `credit_limit` and `seller_id`.
+const NO_SIDES: &str = "limit score rating line card up in on id name address fee ref reference hash \
+    at date time count";
+/// These say how the word before them is held, as in `cancelled_at` and `status_code`.
+const FORMS: &str = "at on date time ts timestamp datetime utc ms by reason flag ind indicator code \
+    name label";
+const VOIDS: &str = "delete deleted remove removed void voided reversed reverted cancel cancelled \
+    canceled cancellation failed failure rejected declined denied expired refunded aborted invalid error";
+const DEBITS: &str = "dr dbit debit debited withdraw withdrawal withdrawals withdrawn out outflow \
+    outgoing outbound payout send sent sell sold sale ask minus negative decrease subtract";
 
 /// A spare column that changes only some rows, which its values show.
 #[derive(Clone, Copy)]
@@ -24,14 +40,17 @@ pub enum Watch {
 /// `None` if it is harmless.
 pub(super) fn check_name(name: &str, wanted: Wanted) -> Result<Option<Watch>, Cause> {
     let mut buffer = [0; LONGEST_NAME];
-    let Some(bare) = bare(name, &mut buffer) else { return Ok(None) };
-    match meaning_of(bare) {
+    let bare = bare(name, &mut buffer).unwrap_or_default();
+    if words(name).nth(MOST_WORDS).is_some() {
+        return Ok(None);
+    }
+    match meaning_of(bare).or_else(|| meaning_of_words(name)) {
         Some(Meaning::Account) => Err(doubt(name, Meaning::Account)),
         _ if wanted == Wanted::Accounts => Ok(None),
         Some(Meaning::Deletion) => Ok(Some(Watch::Mark)),
         Some(meaning) => Err(doubt(name, meaning)),
         None if is_current(bare) => Ok(Some(Watch::Current)),
-        None => Ok(is_vague(bare).then_some(Watch::Vague)),
+        None => Ok((is_vague(bare) || has_vague_word(name)).then_some(Watch::Vague)),
     }
 }
 
@@ -58,8 +77,8 @@ impl Watch {
             _ if is_zero => None,
             Self::Mark => (!says_live(value, kind)).then_some(Meaning::Deletion),
             Self::Current => (!says_yes(value)).then_some(Meaning::Deletion),
-            Self::Vague if says_void(value) => Some(Meaning::Deletion),
-            Self::Vague => (says_debit(value) && !is_negative).then_some(Meaning::Side),
+            Self::Vague if says(written, VOIDS) => Some(Meaning::Deletion),
+            Self::Vague => (says_debit(written) && !is_negative).then_some(Meaning::Side),
         };
         meaning.map_or(Ok(()), |meaning| Err(doubt(name, meaning)))
     }
@@ -67,7 +86,7 @@ impl Watch {
 
 fn says_live(value: &str, kind: Kind) -> bool {
     match value {
-        "" | "false" | "f" | "no" | "n" | "0" | "null" => true,
+        "" | "false" | "f" | "no" | "n" | "0" | "null" | "none" | "nan" | "nat" | "na" => true,
         "i" | "insert" | "c" | "create" | "r" | "read" => true,
         // An updated change would count beside its old self.
         "u" | "update" | "upsert" => kind == Kind::Balances,
@@ -79,30 +98,55 @@ fn says_yes(value: &str) -> bool {
     matches!(value, "true" | "t" | "yes" | "y" | "1")
 }
 
-fn says_void(value: &str) -> bool {
-    matches!(
-        value,
-        "delete"
-            | "deleted"
-            | "remove"
-            | "removed"
-            | "void"
-            | "voided"
-            | "reversed"
-            | "cancelled"
-            | "canceled"
-            | "failed"
-            | "rejected"
-    )
+/// Whether it has one of those words, and is no prose.
+fn says(value: &str, list: &str) -> bool {
+    words(value).any(|word| word.is_in(list)) && words(value).nth(MOST_WORDS).is_none()
 }
 
 fn says_debit(value: &str) -> bool {
-    matches!(value, "d" | "dr" | "debit" | "withdraw" | "withdrawal" | "out" | "outflow")
+    matches!(value, "d" | "D" | "s" | "S" | "-" | "-1") || says(value, DEBITS)
 }
 
 fn doubt(name: &str, meaning: Meaning) -> Cause {
+    Cause::DoubtfulColumn { name: shown(name), meaning }
+}
+
+pub(super) fn shown(name: &str) -> String {
     let printable = name.trim().chars().filter(|char| !char.is_control() && *char != '"');
-    Cause::DoubtfulColumn { name: printable.take(LONGEST_NAME).collect(), meaning }
+    printable.take(LONGEST_NAME).collect()
+}
+
+fn meaning_of_words(name: &str) -> Option<Meaning> {
+    let is_side = |word: Word| {
+        word.is_in(SIDES)
+            || word.ends_with_any("side direction amountsign drcr debitcredit")
+                && !word.is_in("inside outside beside aside upside downside redirection")
+    };
+    let next_words = words(name).map(Some).skip(1).chain([None]);
+    for (word, next) in words(name).zip(next_words) {
+        let is_followed_by = |list| next.is_some_and(|next| next.is_in(list));
+        if word.is_in("subaccount") || word.is_in("sub") && is_followed_by("account acct") {
+            return Some(Meaning::Account);
+        } else if is_side(word) && !is_followed_by(NO_SIDES) {
+            return Some(Meaning::Side);
+        } else if word.is_in("scale decimals exponent") {
+            return Some(Meaning::Amount);
+        }
+    }
+    let is_void =
+        |word: Word| word.is_in(VOIDS) || word.ends_with_any("cancelledat canceledat reversedat");
+    subject_of(name).is_some_and(is_void).then_some(Meaning::Deletion)
+}
+
+/// The last word that is not among [`FORMS`].
+fn subject_of(name: &str) -> Option<Word<'_>> {
+    words(name).filter(|word| !word.is_in(FORMS)).last()
+}
+
+fn has_vague_word(name: &str) -> bool {
+    words(name).any(|word| word.ends_with_any("type kind status state"))
+        || subject_of(name)
+            .is_some_and(|it| it.is_in("action event op operation category flow result"))
 }
 
 /// It runs for each spare key of each JSON row, so it allocates nothing.

@@ -165,6 +165,11 @@ enum Mark {
     Comma,
 }
 
+/// No list of names is whole, so a person sees what was dropped.
+fn note_ignored(names: &[String]) {
+    crate::output::note(format_args!("ignored columns: `{}`", names.join("`, `")));
+}
+
 impl NotationFlag {
     fn mark(&self) -> Option<DecimalMark> {
         self.decimal_mark.map(|mark| match mark {
@@ -174,7 +179,8 @@ impl NotationFlag {
     }
 
     fn open(&self, path: &Path) -> Result<Input> {
-        Ok(self.apply(Input::open(path).with_context(|| name_of(path))?))
+        let input = Input::open(path).with_context(|| name_of(path))?;
+        Ok(self.apply(input).telling_ignored(note_ignored))
     }
 
     fn apply(&self, input: Input) -> Input {

@@ -77,13 +77,9 @@ impl Add {
         let (contents, ending) = read_whole_rows(&self.file, spool::MOST_BATCH_MIB)?;
         let got = ending.got_at(began).unwrap_or_else(|| CloseTime::now(&SystemClock));
         let input = |contents| Input::from_stream(Cursor::new(contents)).with_ending(ending);
-        let read = |mark| {
-            read_batch(
-                self.notation.apply(input(contents.clone())).with_decimal_mark(mark),
-                u32::MAX,
-            )
-        };
-        let batch = read(self.notation.mark()).with_context(|| name_of(&self.file))?;
+        let opened = || self.notation.apply(input(contents.clone()));
+        let batch = read_batch(opened().telling_ignored(super::note_ignored), u32::MAX);
+        let batch = batch.with_context(|| name_of(&self.file))?;
 
         // A replacement with no rows drops the batch, and its flows with it.
         let is_dropping = self.replace && batch.rows.count() == 0;
@@ -93,7 +89,8 @@ impl Add {
         let replaced = if self.replace { spool.batches_with(self.id.0)? } else { BTreeSet::new() };
         if self.notation.mark().is_none()
             && let Some(old) = replaced.iter().find(|old| old.decimal_mark().is_some())
-            && let Ok(as_before) = read(old.decimal_mark())
+            && let Ok(as_before) =
+                read_batch(opened().with_decimal_mark(old.decimal_mark()), u32::MAX)
         {
             ensure!(
                 as_before.rows.read()? == batch.rows.read()?,
