@@ -18,16 +18,30 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub async fn follow(node: &Node) -> Infallible {
     let mut records = node.transport.record_sync().watch();
     loop {
-        let newest = records.borrow_and_update().as_ref().and_then(LoggedRules::of);
+        records.mark_unchanged();
         let view = node.views.when(|_| true).await;
-        let logged = &view.state.rules;
-        if newest.is_some_and(|it| it.record > logged.record && !logged.decides_like(&it)) {
+        if has_unlogged(node, &view.state.rules) {
             let _tried_again_below = log_newest(node).await;
             sleep(LOOK_EVERY).await;
         } else {
             records.changed().await.expect("the transport outlives this call");
         }
     }
+}
+
+/// For a leader, before it logs a close. Batches that waited for a leader would otherwise overtake the
+/// limits that were set meanwhile.
+pub async fn log_before_a_batch(node: &Node) -> Result<(), Refusal> {
+    match has_unlogged(node, &node.view().ok_or_else(deposed)?.state.rules) {
+        true => log_newest(node).await.map(drop),
+        false => Ok(()),
+    }
+}
+
+fn has_unlogged(node: &Node, logged: &LoggedRules) -> bool {
+    let newest = node.transport.record_sync().newest();
+    let later = newest.as_ref().filter(|it| Some(it.number()) > logged.record);
+    later.and_then(|it| it.rules()).is_some_and(|rules| !logged.decides_like(rules))
 }
 
 /// Says which record the log goes by, once that is this node's newest or a later one.

@@ -19,6 +19,7 @@ use rootbook_submit::{ChunkTable, Flows, Kind, Note, Reason, RowsChunk};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use crate::leader::batch_rules;
 use crate::leader::reading::Listed;
 use crate::leader::term::{Leader, Proposed, busy, deposed, refusal};
 use crate::node::Node;
@@ -158,6 +159,7 @@ impl Upload {
         if let Some(repeat) = self.repeat_of_no_rows(&close).await {
             return Ok(repeat);
         }
+        batch_rules::log_before_a_batch(&node).await?;
         let (position, was_logged_earlier) = match self.log_close(close.clone()).await {
             Err(full) if full.status == StatusCode::INSUFFICIENT_STORAGE => {
                 return self.refuse_for_room(close, full).await;

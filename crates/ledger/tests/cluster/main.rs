@@ -18,6 +18,7 @@ mod failover;
 mod fences;
 mod hindered;
 mod inodes;
+mod limits;
 mod new_anchors;
 mod notes;
 mod open_batches;
