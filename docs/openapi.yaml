@@ -951,6 +951,10 @@ components:
             properties:
               row: {$ref: "#/components/schemas/Count", description: The entry's first debit.}
               amount: {type: string, description: "How far below zero the batch would take it, as a decimal."}
+        breaches:
+          type: array
+          description: The first 2,000 limits that the batch breaks, that of `reason` first. An approval waives them all. A node that has restarted since the rejection may know none.
+          items: {$ref: "#/components/schemas/Reason"}
     RejectedFile:
       type: object
       description: Nothing changed, and neither this call nor any earlier one for the id can ever apply.

@@ -26,8 +26,8 @@ pub use limits::KnownLimits;
 pub use open::OpenBatch;
 pub use rootbook_client::submit::api::{Bounds, Position};
 pub use rootbook_client::submit::{
-    BadFlows, Batch, Dated, Flow, Flows, Kind, LastNote, Malformed, Note, Outcome, Reason, Row,
-    Rows, SavedNote, Shortfall, Shortfalls, Sign,
+    BadFlows, Batch, Breaches, Dated, Flow, Flows, Kind, LastNote, Malformed, Note, Outcome,
+    Reason, Row, Rows, SavedNote, Shortfall, Shortfalls, Sign,
 };
 pub use rootbook_protocol::{Account, Amount, Asset, Credential};
 pub use rows::{Balances, Changes};

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use rootbook_client::submit::{
-    self, CloseTime, Flows, Kind, Malformed, Note, Outcome, Row, Shortfalls, Sign,
+    self, Breaches, CloseTime, Flows, Kind, Malformed, Note, Outcome, Row, Shortfalls, Sign,
 };
 use rootbook_protocol::{Account, Amount, Asset, BatchId};
 use tokio::time::Instant;
@@ -87,6 +87,11 @@ impl<K> OpenBatch<K> {
     /// Keep this past the close, to learn every entry that the batch overdraws.
     pub fn shortfalls(&self) -> Shortfalls {
         self.batch.shortfalls()
+    }
+
+    /// Keep this past the close, to learn every limit that the batch breaks.
+    pub fn breaches(&self) -> Breaches {
+        self.batch.breaches()
     }
 
     /// Closes the batch now, whether or not its outcome is awaited at once.

@@ -180,6 +180,9 @@ pub struct Explained {
     /// Only the attempt that was rejected has them, and no retry of it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shortfalls: Vec<Shortfall>,
+    /// Every limit that the batch breaks, the reason's first. A node that has restarted since knows none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub breaches: Vec<Reason>,
 }
 
 /// The most rows in a batch: at least what is asked for, and exactly what is answered.

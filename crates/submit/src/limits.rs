@@ -87,22 +87,38 @@ impl BatchLimits {
 }
 
 impl AssetLimits {
-    /// Holds a batch that takes the total from `before` to `after` against them.
+    /// The first of [`Self::breaches`].
     pub fn check(&self, asset: Asset, before: Total, after: Total, flow: Flow) -> Option<Reason> {
+        self.breaches(asset, before, after, flow).next()
+    }
+
+    /// Holds a batch that takes the total from `before` to `after` against them. The order is part of
+    /// sealed results.
+    pub fn breaches(
+        &self,
+        asset: Asset,
+        before: Total,
+        after: Total,
+        flow: Flow,
+    ) -> impl Iterator<Item = Reason> + use<> {
         let sign = if after < before { Sign::Minus } else { Sign::Plus };
         let size = after.max(before).minus(after.min(before));
         let passed = |most: Option<Amount>, by: Total| most.filter(|&most| by > most.into());
-        if self.balanced && (sign, size) != (flow.sign(), flow.amount().into()) {
-            let shown = if size.high == 0 { Amount(size.low) } else { Amount::MAX };
-            Some(Reason::Unbalanced { asset, change: Flow::new(sign, shown), flow })
-        } else if sign == Sign::Minus {
+        let is_unbalanced = self.balanced && (sign, size) != (flow.sign(), flow.amount().into());
+        let shown = if size.high == 0 { Amount(size.low) } else { Amount::MAX };
+        let unbalanced = is_unbalanced.then(|| Reason::Unbalanced {
+            asset,
+            change: Flow::new(sign, shown),
+            flow,
+        });
+        let moved = if sign == Sign::Minus {
             passed(self.most_out, size).map(|most| Reason::TooMuchOut { asset, amount: size, most })
-        } else if let Some(most) = passed(self.most_in, size) {
-            Some(Reason::TooMuchIn { asset, amount: size, most })
         } else {
-            let most = passed(self.most_owed, after).filter(|_| after > before)?;
-            Some(Reason::TooMuchOwed { asset, amount: after, most })
-        }
+            passed(self.most_in, size).map(|most| Reason::TooMuchIn { asset, amount: size, most })
+        };
+        let most_owed = passed(self.most_owed, after).filter(|_| after > before);
+        let owed = most_owed.map(|most| Reason::TooMuchOwed { asset, amount: after, most });
+        [unbalanced, moved, owed].into_iter().flatten()
     }
 
     fn cells(&self) -> [(&'static str, String); 4] {

@@ -65,6 +65,9 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// The most broken limits that a rejection lists.
+    pub const MAX_BREACHES: usize = 2_000;
+
     /// The asset whose limit the batch breaks, if that is the reason. An approval lets it pass.
     pub fn limited_asset(&self) -> Option<Asset> {
         match *self {
@@ -74,6 +77,27 @@ impl Reason {
             | Self::TooMuchOwed { asset, .. }
             | Self::Unbalanced { asset, .. } => Some(asset),
             _ => None,
+        }
+    }
+
+    /// What to say after this reason, given the `breaches` that came with it. An approval waives them
+    /// all, so nobody may be asked for one by the first alone.
+    pub fn other_breaches(&self, breaches: &[Self]) -> String {
+        let clause = |breach: &Self| {
+            let text = breach.to_string();
+            let text = text.trim_start_matches("limit: ").trim_end_matches(WAY_ON);
+            text.trim_end_matches("; ").to_owned()
+        };
+        match breaches {
+            _ if self.limited_asset().is_none() => String::new(),
+            [] => ". It may break other limits too, which a new submit would list".into(),
+            [_] => String::new(),
+            [_, others @ ..] => {
+                let rest =
+                    if breaches.len() < Self::MAX_BREACHES { "" } else { "; and perhaps more" };
+                let others = Vec::from_iter(others.iter().map(clause)).join("; ");
+                format!(". An approval would pass these too: {others}{rest}")
+            }
         }
     }
 

@@ -325,7 +325,8 @@ impl Submit {
         if releases_next && reply.headers().contains_key(NEXT_TICKET_HEADER) {
             self.place.progress.send_modify(|progress| progress.logged_in = Some(leader.term()));
         }
-        let Explained { answer, shortfalls } = reply.json().await?;
+        let Explained { answer, shortfalls, breaches } = reply.json().await?;
+        self.outbox.breaches.set(breaches);
         self.outbox.shortfalls.set(shortfalls);
         Ok(answer)
     }

@@ -24,7 +24,7 @@ pub use batch::{Batch, Dated};
 pub use close_time::{CloseTime, SlowClock};
 pub use keeper::{FenceKeeper, HeaderKeeper};
 pub use open::{OpenBatch, Pending};
-pub use outcome::{Outcome, Shortfalls};
+pub use outcome::{Breaches, Details, Outcome, Shortfalls};
 pub use rootbook_submit::*;
 pub use settings::{FULL_DISK_PAUSE, SubmitterSettings};
 pub use submitter::Submitter;

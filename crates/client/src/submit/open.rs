@@ -12,7 +12,7 @@ use super::batch::unix_ms;
 use super::outbox::Outbox;
 use super::overtime::Sending;
 use super::pipeline::Untaken;
-use super::{CloseTime, Flows, Malformed, Note, Outcome, Row, Shortfalls};
+use super::{Breaches, CloseTime, Flows, Malformed, Note, Outcome, Row, Shortfalls};
 
 /// A batch that takes rows until it is closed. One that is dropped unclosed is never saved.
 #[must_use]
@@ -45,6 +45,10 @@ impl OpenBatch {
     /// Keep this past the close, to learn every entry that the batch overdraws.
     pub fn shortfalls(&self) -> Shortfalls {
         self.outbox.shortfalls.clone()
+    }
+
+    pub fn breaches(&self) -> Breaches {
+        self.outbox.breaches.clone()
     }
 
     /// Closes the batch, with the time now in its header.

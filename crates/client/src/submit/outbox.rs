@@ -14,8 +14,8 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    ChunkBuilder, ChunkTable, CloseTime, Flows, Kind, Malformed, Note, PlainChunk, Row, Rows,
-    RowsChunk, Shortfalls,
+    Breaches, ChunkBuilder, ChunkTable, CloseTime, Flows, Kind, Malformed, Note, PlainChunk, Row,
+    Rows, RowsChunk, Shortfalls,
 };
 
 /// Few enough that the first chunk's sending does not queue behind the packing of the rest.
@@ -30,6 +30,7 @@ pub(super) struct Outbox {
     /// The close may leave: its time is stated, or from a clock that is not slow.
     pub dated: CancellationToken,
     pub shortfalls: Shortfalls,
+    pub breaches: Breaches,
 }
 
 struct Unsent {
@@ -60,6 +61,7 @@ impl Outbox {
             closed,
             dated,
             shortfalls: Shortfalls::default(),
+            breaches: Breaches::default(),
         }
     }
 

@@ -17,18 +17,28 @@ pub enum Outcome {
     Unknown { cause: String },
 }
 
-/// Where a batch's overdrawn entries are found, once it has been rejected for one.
-#[derive(Clone, Default)]
-pub struct Shortfalls(Arc<Mutex<Vec<Shortfall>>>);
+/// A batch's overdrawn entries, in the order of their rows.
+pub type Shortfalls = Details<Shortfall>;
+/// The limits that a batch breaks, that of its reason first. An approval waives them all.
+pub type Breaches = Details<Reason>;
 
-impl Shortfalls {
-    /// In the order of their rows. There are none if the ledger's first answer was lost, and sending
-    /// the batch again then gives them.
-    pub fn take(&self) -> Vec<Shortfall> {
+/// Where the details of a rejection are found, once the batch has its outcome.
+#[derive(Clone)]
+pub struct Details<T>(Arc<Mutex<Vec<T>>>);
+
+impl<T> Default for Details<T> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
+
+impl<T> Details<T> {
+    /// There may be none if the ledger's first answer was lost, and sending the batch again then gives them.
+    pub fn take(&self) -> Vec<T> {
         std::mem::take(&mut self.0.lock())
     }
 
-    pub(super) fn set(&self, shortfalls: Vec<Shortfall>) {
-        *self.0.lock() = shortfalls;
+    pub(super) fn set(&self, details: Vec<T>) {
+        *self.0.lock() = details;
     }
 }

@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use rootbook_books::{BatchReader, Input, RowLines};
 use rootbook_client::folder::ClusterFolder;
 use rootbook_client::status::status;
-use rootbook_client::submit::{CloseTime, FULL_DISK_PAUSE, Outcome, Reason, SubmitterSettings};
+use rootbook_client::submit::{
+    Breaches, CloseTime, FULL_DISK_PAUSE, Outcome, Reason, SubmitterSettings,
+};
 use rootbook_protocol::{BatchNumber, Root};
 use rootbook_rpc::newest::newest;
 use tokio::time::{Instant, sleep, timeout};
@@ -206,6 +208,7 @@ struct Sent {
     name: Name,
     stamp: Stamp,
     lines: RowLines,
+    breaches: Breaches,
     has_new_id: bool,
     close_time: CloseTime,
     /// Otherwise a true stated time may have been taken for one that is still to come.
@@ -397,12 +400,13 @@ impl Run<'_> {
         Ok(read.await?.map_err(|fault| faulty(name.clone(), fault)).map(|(batch, lines)| {
             let has_new_id = name.id > self.highest_id;
             self.highest_id = self.highest_id.max(name.id);
-            let outcome = batch.close_with(close_time).boxed();
+            let (breaches, outcome) = (batch.breaches(), batch.close_with(close_time).boxed());
             let knew_slow_clock = slow_clock.is_some();
             Sent {
                 name: name.clone(),
                 stamp,
                 lines,
+                breaches,
                 has_new_id,
                 close_time,
                 knew_slow_clock,
@@ -450,7 +454,8 @@ impl Run<'_> {
                 false => Stop::Overtaken { file, last_id },
             }),
             Outcome::Rejected(reason) => {
-                Some(Stop::Rejected { file, reason: sent.lines.explain(&reason) })
+                let others = reason.other_breaches(&sent.breaches.take());
+                Some(Stop::Rejected { file, reason: sent.lines.explain(&reason) + &others })
             }
         };
         Ok(Some(stop.map_or(Break::StartAgain, |stop| Break::Stopped(stop, sent.stamp))))

@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rootbook_books::{Columns, Mark, RowLines, StreamReader};
 use rootbook_client::folder::ClusterFolder;
-use rootbook_client::submit::{CloseTime, Flows, Kind, Outcome};
+use rootbook_client::submit::{Breaches, CloseTime, Flows, Kind, Outcome, Reason};
 use rootbook_protocol::BatchId;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -48,7 +48,7 @@ pub struct Stream {
 
 pub enum Event<'a> {
     /// In the order of the input. `lines` explains a rejection.
-    Decided { id: u64, outcome: Outcome, lines: &'a RowLines },
+    Decided { id: u64, outcome: Outcome, lines: &'a RowLines, breaches: &'a [Reason] },
     /// The store has every batch up to this id, so the writer need keep none of them.
     Stored { id: u64 },
     /// The ledger is out of reach, has no room, or is ahead of this machine's clock. Nobody need act on the stream.
@@ -138,11 +138,11 @@ impl Stream {
                         Outcome::Rejected(_) => Some(End::Rejected),
                         Outcome::Unknown { .. } => Some(End::Unknown),
                     };
-                    let Closed { id, lines, .. } = pipeline.closed.pop_front().expect("the oldest");
+                    let Closed { id, lines, breaches, .. } = pipeline.closed.pop_front().expect("the oldest");
                     if let Some(End::Rejected) = end {
                         let _the_ledger_is_away = timeout(SETTLING_PATIENCE, pipeline.settle()).await;
                     }
-                    tell(Event::Decided { id, outcome, lines: &lines });
+                    tell(Event::Decided { id, outcome, lines: &lines, breaches: &breaches.take() });
                     if let Some(end) = end {
                         return Ok(end);
                     }
@@ -193,6 +193,7 @@ struct Closed {
     is_out_of_order: bool,
     time: CloseTime,
     lines: RowLines,
+    breaches: Breaches,
     outcome: BoxFuture<'static, Outcome>,
 }
 
@@ -271,8 +272,9 @@ impl Pipeline {
         let mut filling = self.filling.take().expect("a close comes only after an open");
         let (id, is_out_of_order) = (filling.id, filling.is_out_of_order());
         filling.open(&self.exchange, Kind::Changes).set_flows(flows);
-        let outcome = filling.batch.expect("just opened").close_with(time).boxed();
-        self.closed.push_back(Closed { id, is_out_of_order, time, lines, outcome });
+        let batch = filling.batch.expect("just opened");
+        let (breaches, outcome) = (batch.breaches(), batch.close_with(time).boxed());
+        self.closed.push_back(Closed { id, is_out_of_order, time, lines, breaches, outcome });
     }
 
     fn give_up(&mut self, fault: Option<rootbook_books::Error>) -> End {

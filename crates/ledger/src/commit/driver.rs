@@ -411,7 +411,7 @@ impl Driver {
             Worked::Done(tree, executed) => {
                 self.tree = Some(tree);
                 self.worked += self.job_began.elapsed();
-                self.machine.handle(Event::Worked(executed));
+                self.machine.handle(Event::Worked(executed.map(|it| *it)));
             }
             Worked::Damaged(replica, Damaged { slice }) => {
                 self.tree = Some(Tree::Own(replica));

@@ -13,6 +13,7 @@ use rootbook_submit::{Kind, RowsChunk};
 use crate::halt::Halt;
 use crate::node::Node;
 use crate::node::timings::Stage;
+use crate::rules::command::Command;
 use crate::rules::execute::{Damaged, Executed, Execution, Executor};
 use crate::split::{RemoteTree, gather};
 
@@ -28,7 +29,7 @@ pub type Job = BoxFuture<'static, Worked>;
 
 pub enum Worked {
     /// With `None` for rows.
-    Done(Tree, Option<Executed>),
+    Done(Tree, Option<Box<Executed>>),
     Damaged(Box<Replica>, Damaged),
     /// A link to a worker has ended, and the others with it.
     Lost(std::io::Error),
@@ -73,18 +74,24 @@ impl Tree {
                 let _waiting = node.log.waiting_for_disk("an old header to be read");
                 execution.saved = node.history.header_with_id(id).await.map(|signed| signed.header);
             }
+            let rows = match &execution.command {
+                Command::Submit(submit) => Some((submit.open.id, submit.close.digest)),
+                _ => None,
+            };
             let mut worked = match self {
                 Self::Own(replica) => {
                     let execute = move |it: &mut Executor<'_>| it.execute(&execution).map(Some);
                     compute(node.clone(), replica, Some(position), execute).await
                 }
                 Self::Remote(tree) => match tree.execute(position, execution).await {
-                    Ok((tree, executed)) => Worked::Done(Self::Remote(tree), Some(executed)),
+                    Ok((tree, executed)) => Worked::Done(Self::Remote(tree), Some(executed.into())),
                     Err(error) => Worked::Lost(error),
                 },
             };
             if let Worked::Done(_, Some(executed)) = &mut worked {
                 node.shortfalls.add(position, std::mem::take(&mut executed.shortfalls));
+                let breaches = std::mem::take(&mut executed.breaches);
+                rows.inspect(|&rows| node.breaches.add(rows, breaches));
             }
             worked
         }
@@ -133,7 +140,7 @@ fn compute(
         let on_applied =
             &|| position.into_iter().for_each(|it| node.timings.reach(it, Stage::Tagged));
         match work(&mut Executor { workers, secret, replica: &mut replica, on_applied }) {
-            Ok(executed) => Worked::Done(Tree::Own(replica), executed),
+            Ok(executed) => Worked::Done(Tree::Own(replica), executed.map(Box::new)),
             Err(damaged) => Worked::Damaged(replica, damaged),
         }
     })

@@ -12,7 +12,7 @@ use rootbook_io::{Lane, Workers};
 use rootbook_protocol::BatchId;
 use rootbook_rpc::header::{CONTENT_RANGE, CONTENT_TYPE, EXPECT, USER_AGENT};
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, StatusCode, reply};
-use rootbook_submit::api::{AFTER_ROWS_HEADER, Answer, LEAST_FENCE_MARGIN, TIME_HEADER};
+use rootbook_submit::api::{AFTER_ROWS_HEADER, Answer, Explained, LEAST_FENCE_MARGIN, TIME_HEADER};
 use rootbook_submit::frames::Close;
 use rootbook_submit::request::After;
 use rootbook_submit::{ChunkBuilder, ChunkTable, Flows, Kind, Reason, RowsChunk};
@@ -169,8 +169,8 @@ pub async fn put(
     };
     let submitted = submit(node, asked, admission, &mut body).await;
     body.discard().await;
-    let (answer, lines) = submitted?;
-    respond(node, answer, &lines)
+    let (answer, breaches, lines) = submitted?;
+    respond(node, answer, &breaches, &lines)
 }
 
 async fn submit(
@@ -178,7 +178,7 @@ async fn submit(
     asked: Asked,
     admission: Admission,
     body: &mut BodyReader,
-) -> Result<(Answer, RowLines), Refusal> {
+) -> Result<(Answer, Vec<Reason>, RowLines), Refusal> {
     let (_, view) = node.require_leader()?;
     let own_ticket = asked.ticket.unwrap_or(view.state.ticket.0);
     // Nobody knows when a call with no ticket began: it may have stalled in the network since before
@@ -237,13 +237,14 @@ async fn submit(
         after,
         after_rows: None,
     };
-    let answer = match upload.close(close).await?.answer.await.answer {
+    let Explained { answer, breaches, .. } = upload.close(close).await?.answer.await;
+    let answer = match answer {
         Answer::Rejected { reason } if is_by_fence(reason, is_stopped) => {
             fence(node, asked.id, asked.ticket).await
         }
         answer => answer,
     };
-    Ok((answer, parser.file.into_lines()))
+    Ok((answer, breaches, parser.file.into_lines()))
 }
 
 /// The log may take a stopped call for a retry of one whose true ticket was 0, and repeat that
@@ -341,7 +342,12 @@ struct Rejected {
 }
 
 /// The status tells the outcome, since that is all that a script may look at.
-fn respond(node: &Node, answer: Answer, lines: &RowLines) -> Result<Response, Refusal> {
+fn respond(
+    node: &Node,
+    answer: Answer,
+    breaches: &[Reason],
+    lines: &RowLines,
+) -> Result<Response, Refusal> {
     Ok(match answer {
         Answer::Saved { .. } => reply::json(&answer),
         Answer::Rejected { reason } => {
@@ -357,7 +363,7 @@ fn respond(node: &Node, answer: Answer, lines: &RowLines) -> Result<Response, Re
                     "this id was rejected before, or `outcome` was asked about it; \
                      to submit it anew, add ticket={ticket}"
                 ),
-                _ => lines.explain(&reason),
+                _ => lines.explain(&reason) + &reason.other_breaches(breaches),
             };
             let rejected = reply::json(&Rejected { answer, message, ticket });
             reply::with_status(StatusCode::UNPROCESSABLE_ENTITY, rejected)

@@ -181,7 +181,12 @@ impl Upload {
             let result = leader.result(position).await;
             let shortfalls = node.shortfalls.take(position);
             let shortfalls = result.map_or(Vec::new(), |_| shortfalls);
-            Explained { answer: answer(&node, id, result).await, shortfalls }
+            let answer = answer(&node, id, result).await;
+            let breaches = match answer {
+                Answer::Rejected { reason } => node.breaches.of((id, close.digest), reason),
+                _ => Vec::new(),
+            };
+            Explained { answer, shortfalls, breaches }
         };
         Ok(Closed { answer: answer.boxed(), next_ticket: Some(position.index) })
     }
@@ -287,7 +292,7 @@ pub struct Closed {
 
 impl Closed {
     fn unlogged(answer: Answer) -> Self {
-        let answer = Explained { answer, shortfalls: Vec::new() };
+        let answer = Explained { answer, shortfalls: Vec::new(), breaches: Vec::new() };
         Self { answer: future::ready(answer).boxed(), next_ticket: None }
     }
 

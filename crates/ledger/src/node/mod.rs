@@ -1,5 +1,6 @@
 //! What a node's tasks share. [`Node`] holds one of each part in this folder, and no part knows it.
 
+mod breaches;
 pub mod clocks;
 mod fence_ages;
 mod history;
@@ -22,6 +23,7 @@ use rootbook_rpc::{Refusal, StatusCode, Transport};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
+use self::breaches::RecentBreaches;
 use self::clocks::Clocks;
 pub use self::fence_ages::{FenceAge, FenceAges};
 pub use self::history::PublishedBatches;
@@ -57,6 +59,7 @@ pub struct Node {
     pub stored: Stored,
     pub notes: RecentNotes,
     pub shortfalls: RecentShortfalls,
+    pub breaches: RecentBreaches,
     pub reports: Reports,
     pub leadership: Leadership,
     /// One permit for each request that is arriving or waiting for room.
@@ -104,6 +107,7 @@ impl Node {
             stored,
             notes: RecentNotes::default(),
             shortfalls: RecentShortfalls::default(),
+            breaches: RecentBreaches::default(),
             reports,
             leadership,
             admissions,

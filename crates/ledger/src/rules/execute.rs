@@ -33,6 +33,8 @@ pub struct Executed {
     pub candidate: Option<Box<Candidate>>,
     /// No part of the result, so they are neither agreed nor logged.
     pub shortfalls: Vec<Shortfall>,
+    /// Nor are these, but for the first.
+    pub breaches: Vec<Reason>,
 }
 
 /// A batch that is in the tree as an unpublished version.
@@ -43,7 +45,7 @@ pub struct Candidate {
 
 impl From<CommandResult> for Executed {
     fn from(result: CommandResult) -> Self {
-        Self { result, candidate: None, shortfalls: Vec::new() }
+        Self { result, candidate: None, shortfalls: Vec::new(), breaches: Vec::new() }
     }
 }
 
@@ -104,9 +106,9 @@ impl Executor<'_> {
         let movement = before.map(|before| Movement { before, after: self.replica.owing() });
         match movement.and_then(|it| execution.breach(self.workers, &staged.assets, &it)) {
             None => execution.conclude(self.secret, staged),
-            Some(reason) => {
+            Some(rejected) => {
                 self.replica.discard_after(staged.batch - 1);
-                execution.reject(reason).into()
+                rejected
             }
         }
     }
@@ -160,14 +162,17 @@ impl Execution {
         !self.state.rules.limits.is_empty()
     }
 
-    /// The limit that a staged batch breaks, if it is not approved. `assets` is its list. Blocks.
+    /// The rejection of a staged batch that breaks a limit, unless it is approved. `assets` is its list. Blocks.
     pub fn breach(
         &self,
         workers: &(dyn Workers + 'static),
         assets: &AssetList,
         movement: &Movement,
-    ) -> Option<Reason> {
-        limits::breach(workers, &self.state, (self.submit(), &self.chunks), assets, movement)
+    ) -> Option<Executed> {
+        let batch = (self.submit(), &self.chunks[..]);
+        let breaches = limits::breaches(workers, &self.state, batch, assets, movement);
+        let result = self.reject(*breaches.first()?);
+        Some(Executed { breaches, ..result.into() })
     }
 
     /// The chunks that the tree's open batch has yet to take.

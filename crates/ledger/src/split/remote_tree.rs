@@ -129,17 +129,17 @@ impl RemoteTree {
                 let parts = closed.iter().flatten().map(|(_, movement)| movement);
                 within_limits(&node, execution, assets, Movement::sum(parts)).await
             }
-            assets => (assets, execution),
+            assets => (assets.map_err(|error| failed(&execution, error)), execution),
         };
         let assets = match assets {
             Ok(assets) => assets,
-            Err(error) => {
+            Err(rejected) => {
                 reached!("head: a worker refuses a batch");
                 let staging = tree.workers.iter_mut().zip(closed).filter(|(_, part)| part.is_ok());
                 try_join_all(staging.map(|(worker, _)| worker.deltas()).collect::<Vec<_>>())
                     .await?;
                 tree.discard_after(batch - 1);
-                return Ok((tree, failed(&execution, error)));
+                return Ok((tree, rejected));
             }
         };
         let parts = closed.into_iter().flatten().map(|(part, _)| part);
@@ -260,10 +260,10 @@ async fn within_limits(
     execution: Box<Execution>,
     assets: Arc<AssetList>,
     movement: Movement,
-) -> (Listed, Box<Execution>) {
+) -> (Result<Arc<AssetList>, Executed>, Box<Execution>) {
     let workers = node.host.workers.clone();
     let check = move || match execution.breach(&*workers, &assets, &movement) {
-        Some(reason) => (Err(StageError::Refused(reason.into())), execution),
+        Some(rejected) => (Err(rejected), execution),
         None => (Ok(assets), execution),
     };
     node.host.workers.run(Lane::Compute, check).await

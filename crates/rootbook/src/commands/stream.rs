@@ -87,8 +87,8 @@ impl Stream {
         };
         let mut ending = Ending::AllSaved;
         let tell = |event: Event| match event {
-            Event::Decided { id, outcome, lines } => {
-                match Verdict::of(outcome, |reason| lines.explain(reason)) {
+            Event::Decided { id, outcome, lines, breaches } => {
+                match Verdict::of(outcome, |it| lines.explain(it) + &it.other_breaches(breaches)) {
                     saved @ Verdict::Saved { .. } => {
                         saved.print(BatchId(id), output);
                     }

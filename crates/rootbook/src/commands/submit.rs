@@ -45,7 +45,7 @@ impl Ask {
     pub fn run(self, output: Output) -> ExitCode {
         let ask = async {
             let outcome = self.exchange()?.outcome(self.id.0).await;
-            Ok(Verdict::of(outcome, Reason::to_string))
+            Ok(Verdict::of(outcome, |reason| format!("{reason}{}", reason.other_breaches(&[]))))
         };
         Verdict::or_unknown(on_this_thread(ask)).print(self.id, output)
     }
@@ -137,10 +137,13 @@ impl Submit {
             cluster.roster()?.with_role(Role::Ledger).any(|node| roster.admit(&node.key).is_some()),
             "the ledger's keys were all replaced while {name} was read, as by a restore, so it was not sent"
         );
-        let outcome = batch.close_with(close_time).await;
-        Ok(Verdict::of(outcome, |reason| match reason.row() {
-            Some(_) => format!("{name}: {}", lines.explain(reason)),
-            None => reason.to_string(),
+        let (breaches, outcome) = (batch.breaches(), batch.close_with(close_time).await);
+        Ok(Verdict::of(outcome, |reason| {
+            let others = reason.other_breaches(&breaches.take());
+            match reason.row() {
+                Some(_) => format!("{name}: {}{others}", lines.explain(reason)),
+                None => format!("{reason}{others}"),
+            }
         }))
     }
 

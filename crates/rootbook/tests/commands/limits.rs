@@ -65,9 +65,20 @@ fn every_limit_holds(flags: &str) {
     ] {
         expect_rejected(&shell, 2, rows, flows, words);
     }
+    // An approval waives every breach, and only the first was once named.
+    for words in [
+        "line 3: limit: AAA is not among",
+        "pass these too: BBB is not among the assets that the limits list; the total of BTC moves by",
+        r#"; the batch adds "30" BTC, and the most is "10"; "32.5" BTC would be owed"#,
+        r#"; the batch adds "5000000" NEW, and the most is "7""#,
+    ] {
+        let rows = "kim,BTC,30\nkim,AAA,1\nkim,BBB,1\nlee,AAA,1\nkim,NEW,5000000";
+        expect_rejected(&shell, 2, rows, "", words);
+    }
     let new_balance = offer(&shell, 2, "account,asset,balance\n1002,BTC,3", "BTC,3").unwrap();
     assert!(new_balance.contains(r#"moves by "1", but"#), "{new_balance}");
-    assert_eq!(shell.run("outcome -c c --id 2 --json").json(1)["reason"], new_balance);
+    let recalled = new_balance + ". It may break other limits too, which a new submit would list";
+    assert_eq!(shell.run("outcome -c c --id 2 --json").json(1)["reason"], recalled);
     let status = shell.run("status -c c --json").succeeds();
     assert!(status.contains(r#"BTC moves by \"...\", but"#), "{status}");
 
@@ -204,6 +215,8 @@ fn a_stream_and_a_spool_state_flows_and_the_spool_goes_on_once_the_approver_agre
     let ran = shell.pipe(&input, "stream -c c --after 0");
     let lines = Vec::from_iter(ran.stdout.lines());
     assert!(lines[0].starts_with("saved") && lines[1].contains("stated flow"), "{lines:?}");
+    let ran = shell.pipe(&batch(2, "").replace(r#""1""#, r#""11""#), "stream -c c --after 1");
+    assert!(ran.stdout.contains(r#"these too: the batch adds "11" BTC"#), "{}", ran.stdout);
 
     for (id, amount) in [(2, 2), (3, 30), (4, 4)] {
         shell.write("batch.csv", format!("{CHANGES}kim,BTC,{amount}\n"));
