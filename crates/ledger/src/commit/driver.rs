@@ -26,6 +26,7 @@ use crate::node::{Applied, Node};
 use crate::rules::chain::{Standing, Tip};
 use crate::rules::command::Command;
 use crate::rules::execute::{Candidate, Damaged};
+use crate::rules::format::Format;
 use crate::rules::machine::{Action, Event, Machine};
 use crate::rules::record::{Record, Seal};
 use crate::rules::result::CommandResult;
@@ -236,6 +237,7 @@ impl Driver {
     fn read(&mut self, event: raft::Event) -> Result<(), Halt> {
         let event = match event {
             raft::Event::Appended(Entry { id, command }) => {
+                let format = command.as_ref().and_then(|it| Format::of_entry(&it.head));
                 let record =
                     Record::decode(command).ok_or(Halt::UnreadableEntry { position: id })?;
                 match record {
@@ -250,7 +252,9 @@ impl Driver {
                     self.read_at.insert(id, Instant::now());
                     self.node.timings.reach(id, Stage::Logged);
                 }
-                Event::Appended(id, record)
+                self.machine.handle(Event::Appended(id, record));
+                let Some(format) = format else { return Ok(()) };
+                Event::AppendedIn(format)
             }
             raft::Event::Truncated { from } => Event::Truncated { from },
             raft::Event::Committed(id) => {

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
+use crate::rules::format::Format;
 use crate::rules::machine::Event;
 use crate::rules::quorum::Report;
 use crate::rules::slot::{AnchorId, Slot};
@@ -30,6 +31,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 const DOUBT_HEADER: &str = "rootbook-doubted-term";
 /// A release from before anchors leaves it out.
 const ANCHOR_HEADER: &str = "rootbook-anchor";
+/// The newest version of an entry that the voter reads. Releases up to 0.4.0 leave it out.
+const ENTRY_VERSION_HEADER: &str = "rootbook-entry-version";
+const ENTRY_VERSION: u8 = Format::NEWEST.versions().entry;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(untagged)]
@@ -68,6 +72,7 @@ pub async fn serve(node: &Arc<Node>) -> Result<Response, Refusal> {
     });
     let mut response = reply::typed(reply::JSON, Body::stream(lines));
     response.headers_mut().insert(ANCHOR_HEADER, node.anchor.id().generation.0.into());
+    response.headers_mut().insert(ENTRY_VERSION_HEADER, u16::from(ENTRY_VERSION).into());
     if let Some(Term(term)) = node.witnesses.doubted_term() {
         response.headers_mut().insert(DOUBT_HEADER, term.into());
     }
@@ -104,6 +109,7 @@ impl Voters {
             |name: &String, _: &mut _| !members.state_of(name).is_some_and(MemberState::votes);
         for (name, (_, listening)) in self.numbers.extract_if(.., has_left) {
             self.node.reports.outdated.lock().remove(&name);
+            self.node.reports.up_to_date.lock().remove(&name);
             listening.abort();
         }
         for name in members.voters() {
@@ -133,9 +139,7 @@ fn of_voter(node: &Arc<Node>, voter: usize, name: &str) -> BoxStream<'static, Ev
         let Some(reply) = call(&node, &peer).await else {
             return Some((pause.boxed(), (node, peer)));
         };
-        let doubted =
-            reply.headers().get(DOUBT_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-        let doubt = stream::iter(doubted.map(Term).map(Event::Doubted));
+        let doubt = stream::iter(number_in(&reply, DOUBT_HEADER).map(Term).map(Event::Doubted));
         Some((
             doubt.chain(events(voter, listen(node.clone(), reply))).chain(pause).boxed(),
             (node, peer),
@@ -160,6 +164,11 @@ fn events(
 
 async fn call(node: &Node, peer: &Peer) -> Option<Reply> {
     let reply = peer.get(Route::Results.path()).timeout(CALL_TIMEOUT).send().await;
+    let version = reply.as_ref().ok().and_then(|it| number_in(it, ENTRY_VERSION_HEADER));
+    match version >= Some(ENTRY_VERSION.into()) {
+        true => node.reports.up_to_date.lock().insert(peer.name().into()),
+        false => node.reports.up_to_date.lock().remove(peer.name()),
+    };
     let mut outdated = node.reports.outdated.lock();
     outdated.remove(peer.name());
     let is_outdated = match &reply {
@@ -170,6 +179,10 @@ async fn call(node: &Node, peer: &Peer) -> Option<Reply> {
         outdated.insert(peer.name().into());
     }
     reply.ok().filter(|_| !is_outdated)
+}
+
+fn number_in(reply: &Reply, header: &str) -> Option<u64> {
+    reply.headers().get(header)?.to_str().ok()?.parse().ok()
 }
 
 /// One call's reports, until it fails.

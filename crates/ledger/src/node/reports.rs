@@ -13,6 +13,8 @@ pub struct Reports {
     pub own: watch::Sender<(VecDeque<Report>, usize)>,
     /// The peers that still run a release without anchors, as their answer to the call for results shows.
     pub outdated: Mutex<BTreeSet<String>>,
+    /// The voters whose answer to the last such call shows that they read what this node would log.
+    pub up_to_date: Mutex<BTreeSet<String>>,
 }
 
 impl Reports {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::halt::Halt;
 use crate::rules::command::Command;
+use crate::rules::format::Format;
 use crate::rules::record::Seal;
 use crate::rules::result::CommandResult;
 use crate::rules::slot::{
@@ -68,6 +69,8 @@ pub enum Standing {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Level {
     pub last: Arc<Slot>,
+    /// The log's.
+    pub format: Format,
     /// The log shows that the next slot was taken: it has a seal that no leader makes sooner.
     pub was_written: bool,
     /// Their seals are committed, but for the last one's if there is an `early_seal`.
@@ -92,7 +95,7 @@ pub struct Level {
 impl Level {
     /// `committed` is the log's newest such entry, which is of [`Self::term`].
     pub fn next_slot(self, committed: LogId) -> Slot {
-        let slot = self.last.next_results(self.waiting, committed);
+        let slot = self.last.next_results(self.waiting, committed).raised_to(self.format);
         if self.early_seal > Some(committed) { slot.written_early() } else { slot }
     }
 
@@ -423,7 +426,7 @@ mod tests {
     use super::*;
     use crate::rules::command::Submit;
     use crate::rules::command::examples::{close, open};
-    use crate::rules::slot::examples::{ANCHOR, founding};
+    use crate::rules::slot::examples::{ANCHOR, founding, founding_in};
 
     /// A log is replayed against slots that an earlier release wrote.
     #[test]
@@ -445,7 +448,9 @@ mod tests {
             (Seal { position: at(index), result, anchor: ANCHOR.generation }, command)
         });
         let results = Chain::new(Tip::at_end_of(&founding())).extended_by(sealed);
-        let slot = founding().next_results(results, at(20));
-        assert_eq!(Slot::decode(include_bytes!("../../tests/slot-version-1.txt")), Ok(slot));
+        let slot = founding_in(Format::WithAnchor).next_results(results, at(20));
+        let written = include_bytes!("../../tests/slot-version-1.txt");
+        assert_eq!(slot.encode(), written[..]);
+        assert_eq!(Slot::decode(written), Ok(slot));
     }
 }

@@ -6,6 +6,7 @@ pub mod chain;
 pub mod command;
 pub mod execute;
 pub mod fences;
+pub mod format;
 pub mod limits;
 pub mod machine;
 pub mod pending;

@@ -16,12 +16,13 @@ use rootbook_submit::{Flows, RowsChunk};
 use serde::{Deserialize, Serialize};
 
 use crate::rules::command::{Close, LoggedRules, Open, Submit};
+use crate::rules::format::Format;
 use crate::rules::result::CommandResult;
 use crate::rules::slot::{Effect, Generation, SavedBatch, Slot};
 
 /// Earlier releases halt at this version before they can seal or cancel anything after it. They would
 /// pass over the fields that they do not know, and so decide or remember otherwise.
-const VERSION: u8 = 4;
+const VERSION: u8 = Format::NEWEST.versions().entry;
 /// Release 0.3.0, which halts at an entry of any other version.
 const OLD_VERSION: u8 = 1;
 
@@ -98,7 +99,7 @@ enum Head {
 impl Head {
     fn decode(head: &[u8]) -> Option<(u8, Self)> {
         let (&version, json) = head.split_first()?;
-        (OLD_VERSION..=VERSION).contains(&version).then_some(())?;
+        Format::of_entry(head)?;
         Some((version, serde_json::from_slice(json).ok()?))
     }
 }

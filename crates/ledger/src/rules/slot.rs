@@ -9,10 +9,9 @@ use rootbook_raft::{LogId, MemberState, Members, Term};
 use rootbook_submit::{LastNote, Note, SavedNote};
 use serde::{Deserialize, Serialize};
 
+use crate::rules::format::{Format, slot_version};
 use crate::rules::survivors::Survivors;
 
-/// Version 1 lacks notes. Its writers stop at this one, since they would not pass on what it adds.
-const VERSION: u32 = 2;
 /// Slot 0 reserves the place. A bucket says when it was made only afterwards, so this one names it.
 pub const FOUNDING_SLOT: u64 = 1;
 /// A marker's term is this far above every term that its writer knows of. Nodes that it cannot hear
@@ -39,7 +38,9 @@ pub struct Link(pub Digest);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
-    version: u32,
+    /// Never older than that of the slot before it.
+    #[serde(rename = "version", with = "slot_version")]
+    format: Format,
     pub ledger: LedgerId,
     pub anchor: AnchorId,
     /// Of where the anchor was founded. A copy is elsewhere.
@@ -157,7 +158,7 @@ pub enum Unreadable {
 impl Slot {
     pub(crate) fn founding(ledger: LedgerId, anchor: AnchorId, past: Past<'_>) -> Self {
         let first = Self {
-            version: VERSION,
+            format: Format::NEWEST,
             ledger,
             anchor,
             place: Digest::ZERO,
@@ -195,7 +196,6 @@ impl Slot {
 
     fn next(&self, content: Content) -> Self {
         Self {
-            version: VERSION,
             number: self.number + 1,
             saved_before: self.newest(),
             result_before: self.last_result(),
@@ -224,6 +224,11 @@ impl Slot {
             next.note_before = LastNote::Lost;
         }
         next
+    }
+
+    /// For a writer whose log has reached `format`.
+    pub(crate) fn raised_to(self, format: Format) -> Self {
+        Self { format: self.format.max(format), ..self }
     }
 
     /// For a leader whose entry after `committed` is the seal of the last result.
@@ -370,8 +375,7 @@ impl Slot {
         if rest != format!("{}\n", Digest(sha256(&[json.as_bytes()]))) {
             return Err(Unreadable::Damaged);
         }
-        let slot = serde_json::from_str(json).ok().filter(|slot: &Self| slot.version <= VERSION);
-        Ok(Self { version: VERSION, ..slot.ok_or(Unreadable::LaterVersion)? })
+        serde_json::from_str(json).map_err(|_| Unreadable::LaterVersion)
     }
 }
 
@@ -384,11 +388,15 @@ pub mod examples {
     pub fn founding() -> Slot {
         Slot::founding(LedgerId([1; 32]), ANCHOR, Past::Nothing).placed(Digest::ZERO)
     }
+
+    pub fn founding_in(format: Format) -> Slot {
+        Slot { format, ..founding() }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::examples::founding;
+    use super::examples::{founding, founding_in};
     use super::*;
 
     #[test]
@@ -402,6 +410,26 @@ mod tests {
             assert_eq!(Slot::decode(&flipped), Err(Unreadable::Damaged));
             assert_eq!(Slot::decode(&bytes[..at]), Err(Unreadable::Damaged));
         }
+    }
+
+    #[test]
+    fn a_marker_keeps_the_version_of_the_slot_before_it() {
+        for (format, version) in [(Format::WithAnchor, 1), (Format::WithNotes, 2)] {
+            let last = Slot::decode(&founding_in(format).encode()).unwrap();
+            for marker in [last.next_start(Term(1)), last.next_call(Term(1)), last.next_closing()] {
+                let start = format!(r#"{{"version":{version},"#);
+                assert!(marker.encode().starts_with(start.as_bytes()), "{marker:?}");
+            }
+        }
+    }
+
+    /// The next slot would drop what this release does not know.
+    #[test]
+    fn a_later_version_is_not_taken_from_a_peer() {
+        let mut told = serde_json::to_value(founding()).unwrap();
+        assert_eq!(Slot::deserialize(&told).unwrap(), founding());
+        told["version"] = (Format::NEWEST.versions().slot + 1).into();
+        assert!(Slot::deserialize(&told).is_err());
     }
 
     #[test]

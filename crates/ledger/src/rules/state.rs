@@ -14,11 +14,10 @@ use crate::rules::approvals::Approvals;
 use crate::rules::chain::Tip;
 use crate::rules::command::{Close, Command, LoggedRules, Submit, Ticket};
 use crate::rules::fences::Fences;
+use crate::rules::format::Format;
 use crate::rules::result::CommandResult;
 use crate::rules::slot::{Anchored, Effect};
 
-/// Version 1 lacks `anchored`, and version 2 `last_note` and `rules`.
-const VERSION: u8 = 3;
 /// Each writer needs only its own.
 const MAX_LAST_DIGESTS: usize = 8;
 
@@ -26,6 +25,10 @@ const MAX_LAST_DIGESTS: usize = 8;
 /// node whose tree is ahead of its log can bring it up to date without computing anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
+    /// That of the newest entry which is known to be committed, so no result may depend on it. Version 1
+    /// of a checkpoint lacks `anchored`, and version 2 `last_note`, `rules` and `approvals`.
+    #[serde(skip, default = "newest_format")]
+    pub format: Format,
     /// The newest batch.
     pub batch: BatchNumber,
     pub last_id: BatchId,
@@ -51,6 +54,10 @@ pub struct State {
     pub approvals: Approvals,
 }
 
+fn newest_format() -> Format {
+    Format::NEWEST
+}
+
 /// A checkpoint of 0.3.0 lies at its newest command, which [`State::decode`] goes by.
 fn unknown_ticket() -> Ticket {
     Ticket(u64::MAX)
@@ -61,6 +68,7 @@ impl State {
     pub fn at(header: &Header, max_rows: u32) -> Self {
         let (Header { batch, id, next_key, .. }, fences) = (*header, Fences::default());
         Self {
+            format: Format::NEWEST,
             batch,
             last_id: id,
             last_digests: Vec::new(),
@@ -179,23 +187,25 @@ impl State {
 
     /// The version, the batch where [`Self::batch_of`] finds it, and JSON.
     pub fn encode(&self) -> Bytes {
-        let mut encoded = [&[VERSION][..], &self.batch.to_be_bytes()].concat();
+        let mut encoded =
+            [&[self.format.versions().checkpoint][..], &self.batch.to_be_bytes()].concat();
         serde_json::to_writer(&mut encoded, self).expect("every map has numbers for keys");
         encoded.into()
     }
 
     pub fn decode(checkpoint: &Checkpoint) -> Option<Self> {
-        let state: Self = serde_json::from_slice(split(&checkpoint.state)?.1).ok()?;
-        Some(Self { ticket: state.ticket.min(Ticket(checkpoint.applied.index)), ..state })
+        let (format, _, json) = split(&checkpoint.state)?;
+        let state: Self = serde_json::from_slice(json).ok()?;
+        Some(Self { format, ticket: state.ticket.min(Ticket(checkpoint.applied.index)), ..state })
     }
 
     pub fn batch_of(encoded: &[u8]) -> Option<BatchNumber> {
-        split(encoded).map(|(batch, _)| batch)
+        split(encoded).map(|(_, batch, _)| batch)
     }
 }
 
-fn split(encoded: &[u8]) -> Option<(BatchNumber, &[u8])> {
-    let (_, rest) = encoded.split_first().filter(|(version, _)| (1..=VERSION).contains(version))?;
-    let (batch, json) = rest.split_first_chunk()?;
-    Some((BatchNumber::from_be_bytes(*batch), json))
+fn split(encoded: &[u8]) -> Option<(Format, BatchNumber, &[u8])> {
+    let format = Format::of_checkpoint(encoded)?;
+    let (batch, json) = encoded[1..].split_first_chunk()?;
+    Some((format, BatchNumber::from_be_bytes(*batch), json))
 }

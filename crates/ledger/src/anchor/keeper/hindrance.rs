@@ -1,6 +1,6 @@
 //! A node that waits for slots which are written already. It leaves the lead to others, and if those
-//! slots are gone, it goes on from a peer's checkpoint. One whose HSM is away, or whose archive is far
-//! behind, leaves the lead too.
+//! slots are gone, it goes on from a peer's checkpoint. One whose HSM is away, whose archive is far
+//! behind, or whose entries would halt most voters, leaves the lead too.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::node::Node;
 use crate::rules::chain::Standing;
+use crate::rules::format::Format;
 use crate::rules::state::State;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -50,6 +51,15 @@ fn is_archive_past_its_limit(node: &Node) -> bool {
     node.view().is_some_and(|view| node.history.unarchived(view.state.batch) > most)
 }
 
+/// In a rolling upgrade, its first entry halts every voter of the earlier release.
+fn would_halt_most_voters(node: &Node) -> bool {
+    let in_checkpoint = || Format::of_checkpoint(&node.log.newest_flagged()?.1.state);
+    let format = node.view().map(|view| view.state.format).or_else(in_checkpoint);
+    let going_on = 1 + node.reports.up_to_date.lock().len();
+    format.is_some_and(|format| format < Format::NEWEST)
+        && going_on <= node.log.members().borrow().voters().count() / 2
+}
+
 async fn tell_the_log(node: &Node) -> Infallible {
     let mut lacked_before = None;
     loop {
@@ -58,7 +68,9 @@ async fn tell_the_log(node: &Node) -> Infallible {
         let is_far_behind =
             node.anchor.news().borrow().range(reached + SLOTS_BEHIND..).next().is_some();
         let is_stuck = lacked.is_some() && lacked == lacked_before;
-        let cannot_save = node.trouble_with_signing().is_some() || is_archive_past_its_limit(node);
+        let cannot_save = node.trouble_with_signing().is_some()
+            || is_archive_past_its_limit(node)
+            || would_halt_most_voters(node);
         node.log
             .set_hindered(is_far_behind || is_stuck || may_miss_an_early_slot(node) || cannot_save);
         lacked_before = lacked;

@@ -66,6 +66,7 @@ impl Machine {
             inherited.is_some_and(|it| it <= self.doubted_up_to || self.leading.is_none());
         Level {
             last: last.clone(),
+            format: self.progress.state.format,
             was_written: waiting.len() > MAX_UNANCHORED,
             waiting,
             early_seal,
@@ -81,6 +82,7 @@ impl Machine {
     fn level_while_held(&self, last: &Arc<Slot>) -> Level {
         Level {
             last: last.clone(),
+            format: self.progress.state.format,
             was_written: self.pending.all_decided().count() > self.most_waiting(),
             waiting: Vec::new(),
             early_seal: None,

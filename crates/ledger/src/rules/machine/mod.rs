@@ -24,6 +24,7 @@ use crate::halt::Halt;
 use crate::rules::chain::{Chain, MAX_UNANCHORED, Tip};
 use crate::rules::command::{Command, Open};
 use crate::rules::execute::{Candidate, Executed, Execution};
+use crate::rules::format::{Format, Rises};
 use crate::rules::pending::{Cleared, Item, Pending};
 use crate::rules::quorum::{KEPT_REPORTS, Quorum, Report};
 use crate::rules::record::{Record, Seal};
@@ -36,6 +37,8 @@ pub const MAX_DRAFTS: usize = KEPT_REPORTS / 2;
 
 pub enum Event {
     Appended(LogId, Record),
+    /// That of the entry which was just appended, unless it is a leader's first and so has none.
+    AppendedIn(Format),
     Truncated {
         from: u64,
     },
@@ -167,6 +170,7 @@ struct Leading {
 
 pub struct Machine {
     pending: Pending,
+    rises: Rises,
     chain: Chain,
     /// A marker may undo a commit that the anchor lacks, so no checkpoint passes these before it has them.
     cleared: VecDeque<Cleared>,
@@ -207,6 +211,7 @@ impl Machine {
         assert!(newest.batch >= state.batch, "a restore reaches the checkpoint");
         Self {
             pending: Pending::default(),
+            rises: Rises::default(),
             chain: Chain::new(tip),
             cleared: VecDeque::new(),
             unsettled: VecDeque::new(),
@@ -260,12 +265,21 @@ impl Machine {
                 self.last_appended = id;
                 self.pending.append(id, record);
             }
-            Event::Truncated { from } => self.pending.truncate(from),
+            Event::AppendedIn(format) => self.rises.append(self.last_appended, format),
+            Event::Truncated { from } => {
+                self.pending.truncate(from);
+                self.rises.truncate(from);
+            }
             Event::Committed(id) => {
                 assert!(id >= self.committed, "a commit is never undone");
                 self.committed = id;
                 self.unsettled.push_back(id);
                 self.cleared.extend(self.pending.commit(id.index));
+                let format = self.rises.commit(id.index);
+                if let Some(format) = format.filter(|it| *it > self.progress.state.format) {
+                    reached!("ledger: the log's format rises");
+                    Arc::make_mut(&mut self.progress.state).format = format;
+                }
             }
             Event::CommittedInTerm(id) => self.committed_in_term = id,
             Event::Leading(term) if term != self.leading.as_ref().map(|it| it.term) => {

@@ -13,6 +13,7 @@ use crate::rules::slot::examples::{ANCHOR, founding};
 use crate::rules::slot::{AnchorId, Anchored, Effect, Generation, Past, Slot};
 
 mod early_slots;
+mod formats;
 
 const RIGHT: CommandResult = CommandResult::AlreadySaved { batch: BatchNumber(0) };
 const WRONG: CommandResult = CommandResult::Void;
