@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select_ok};
 use futures::{StreamExt, stream};
-use http::HeaderMap;
+use http::{HeaderMap, HeaderValue};
 use rootbook_io::{Knowledge, reached};
 use rootbook_protocol::BatchNumber;
 use tokio::time::sleep;
@@ -72,6 +72,34 @@ pub const EDITION_HEADER: &str = "rootbook-roster-edition";
 pub const LOOKERS_HEADER: &str = "rootbook-lookers";
 /// In the answer, a [`Look`].
 pub const LOOK_HEADER: &str = "rootbook-look";
+
+/// In the answer: the node's [`LookAllowance`], in milliseconds.
+pub const ALLOWANCE_HEADER: &str = "rootbook-look-allowance-ms";
+
+/// What to add to each wait for a look, given how slow the anchor has lately been. A fixed, long wait
+/// would hold up every proof when a quick anchor dies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LookAllowance(pub Duration);
+
+impl LookAllowance {
+    /// Clients give up a proof server after this long.
+    pub const MOST: Self = Self(Duration::from_secs(3));
+
+    /// A look may take several reads in turn, and first waits for a write.
+    pub fn for_reads_of(time: Duration) -> Self {
+        Self(4 * time).min(Self::MOST)
+    }
+
+    pub fn header_value(self) -> HeaderValue {
+        (self.0.as_millis() as u64).into()
+    }
+
+    /// Releases up to 0.4.0 say none.
+    pub fn said_in(answer: &HeaderMap) -> Option<Self> {
+        let ms = answer.get(ALLOWANCE_HEADER)?.to_str().ok()?.parse().ok()?;
+        Some(Self(Duration::from_millis(ms)).min(Self::MOST))
+    }
+}
 
 /// A majority's seals need one look beside them, since resumed machines can be a majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

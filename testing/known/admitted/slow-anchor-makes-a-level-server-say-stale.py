@@ -1,5 +1,5 @@
 """Each request to the bucket takes 1.5 s, and all succeed. Batches are saved, and the proof server is level and in touch.
-In the control they take 0.1 s."""
+In the control they take 0.3 s."""
 
 import json
 import socket
@@ -26,7 +26,7 @@ def trial():
         Gate(socket.create_server(("127.0.0.1", SPARE_PORT), backlog=256), S3_PORT, watch)
         site.variables = {name: {"AWS_ENDPOINT": f"http://127.0.0.1:{SPARE_PORT}"} for name in site.ledgers}
         site.up().stream(1, 3, "--stored").level()
-        delay, end = 0.1 if CONTROL else 1.5, time.monotonic() + 50
+        delay, end = 0.3 if CONTROL else 1.5, time.monotonic() + 50
         (writer := threading.Thread(target=submit)).start()
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         while time.monotonic() < end:

@@ -6,7 +6,8 @@
 //! no clock: timers here only decide when to give up and say `stale`, which is always safe.
 //!
 //! Machines that are resumed with their memory can be a majority of their own. So one node, as a rule
-//! the leader, must also have looked at the anchor since the request arrived.
+//! the leader, must also have looked at the anchor since the request arrived. While the anchor is slow,
+//! rounds wait longer for that look, but never for so long, or with so many, that a proof would be lost.
 
 mod lag;
 mod rounds;
@@ -17,13 +18,13 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::{Role, Transport};
+use rootbook_rpc::{Exposure, Role, Transport};
 use thread_local::ThreadLocal;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout, timeout_at};
 
 pub use self::lag::{ALLOWED_LAG, Freshness};
 use self::rounds::Rounds;
@@ -34,16 +35,23 @@ const FAILURES_BEFORE_GIVING_UP: u64 = 2;
 /// So that each connection has its turn before it counts as idle.
 pub const WARM_EVERY: Duration = Duration::from_secs(1);
 const TIMER_TICK: Duration = Duration::from_millis(1);
+/// The settings for load balancers give up a server after 2 s, since it answers within 1.5.
+const LONGEST_WAIT_BEHIND_A_PROXY: Duration = Duration::from_millis(1_300);
+/// Clients of every release give it up after 3 s.
+const LONGEST_WAIT: Duration = Duration::from_millis(2_700);
 
 /// Where requests wait for the next round.
-#[derive(Default)]
 pub struct FreshnessChecker {
+    settings: RoundSettings,
+    /// After this a request is told `stale`, even if its round goes on.
+    longest_wait: Duration,
     /// How many rounds have begun. It changes only under the lock of `waiting`.
     begun: AtomicU64,
     waiting: Mutex<Waiting>,
     threads: ThreadLocal<Thread>,
     wanted: Notify,
     is_out_of_touch: AtomicBool,
+    is_anchor_slow: AtomicBool,
     lowest_bound: watch::Sender<Option<BatchNumber>>,
 }
 
@@ -74,6 +82,25 @@ struct Wait {
 }
 
 impl FreshnessChecker {
+    pub fn new(settings: RoundSettings, exposure: &Exposure) -> Self {
+        let longest_wait = match exposure {
+            Exposure::BehindProxy => LONGEST_WAIT_BEHIND_A_PROXY,
+            Exposure::Loopback | Exposure::Tls(_) => LONGEST_WAIT,
+        };
+        Self {
+            settings,
+            // A request may have to wait out one round before its own begins.
+            longest_wait: longest_wait.max(2 * Duration::from_millis(settings.timeout_ms)),
+            begun: AtomicU64::default(),
+            waiting: Mutex::default(),
+            threads: ThreadLocal::new(),
+            wanted: Notify::new(),
+            is_out_of_touch: AtomicBool::default(),
+            is_anchor_slow: AtomicBool::default(),
+            lowest_bound: watch::Sender::default(),
+        }
+    }
+
     /// The result of a round that begins after this call.
     pub async fn next_round(&self) -> Freshness {
         let thread = self.threads.get_or_default();
@@ -99,9 +126,9 @@ impl FreshnessChecker {
         }
         waiting.threads.push(sender);
         // The round wakes this task, which wakes the requests from their own thread.
-        let relayed = tokio::spawn(freshness);
-        let freshness =
-            async { relayed.await.ok().and_then(Result::ok).unwrap_or(Freshness::Stale) };
+        let relayed = timeout(self.longest_wait, freshness);
+        let relayed = tokio::spawn(async { relayed.await.ok()?.ok() });
+        let freshness = async { relayed.await.ok().flatten().unwrap_or(Freshness::Stale) };
         Wait {
             begun: self.begun.load(SeqCst),
             due: waiting.due,
@@ -117,6 +144,11 @@ impl FreshnessChecker {
 
     pub fn is_out_of_touch(&self) -> bool {
         self.is_out_of_touch.load(Relaxed)
+    }
+
+    /// Whether requests wait long for a look, and so keep their places for long.
+    pub fn is_anchor_slow(&self) -> bool {
+        self.is_anchor_slow.load(Relaxed)
     }
 
     /// The lowest batch that any round has found the ledger not to be past.
@@ -136,11 +168,10 @@ impl FreshnessChecker {
         &self,
         transport: Transport,
         held: watch::Receiver<Option<BatchNumber>>,
-        settings: RoundSettings,
         warm_every: Duration,
     ) -> ! {
-        let timeout = Duration::from_millis(settings.timeout_ms);
-        let mut rounds = Rounds::new(transport.clone(), held, timeout);
+        let timeout = Duration::from_millis(self.settings.timeout_ms);
+        let mut rounds = Rounds::new(transport.clone(), held, timeout, self.longest_wait);
         let (mut due, mut period) = (Instant::now(), Duration::ZERO);
         let mut last_took = Duration::ZERO;
         // Rounds that overlap fail together, and count once.
@@ -150,6 +181,7 @@ impl FreshnessChecker {
         loop {
             // A server that is failing keeps asking unprompted, to learn at once when it is back.
             let (is_probing, has_room) = (failures > 0 && rounds.is_idle(), rounds.has_room());
+            let slow_from = rounds.slow_from().filter(|_| !self.is_anchor_slow());
             let turn = async {
                 while !is_probing && self.waiting.lock().threads.is_empty() {
                     self.wanted.notified().await;
@@ -166,6 +198,7 @@ impl FreshnessChecker {
                 biased;
                 (round, freshness) = rounds.next_ended() => {
                     last_took = round.began.elapsed();
+                    self.set_anchor_slow(rounds.slow_round().is_some_and(|slow| last_took >= slow));
                     if freshness.is_fresh() {
                         failures = 0;
                     } else if round.began >= failed_at {
@@ -175,11 +208,12 @@ impl FreshnessChecker {
                     self.note_bound(freshness.ledger_at_most());
                     round.waiting.into_iter().for_each(|thread| _ = thread.send(freshness));
                 }
+                Some(()) = OptionFuture::from(slow_from.map(sleep_until)) => self.set_anchor_slow(true),
                 _ = warming.tick() => rounds.keep_warm(),
                 () = turn, if has_room => {
                     let servers = transport.roster().with_role(Role::Prover).count();
                     let requests = self.threads.iter().map(|it| it.requests.swap(0, Relaxed));
-                    period = settings.period(servers, requests.fold(0, u32::saturating_add));
+                    period = self.settings.period(servers, requests.fold(0, u32::saturating_add));
                     due = (due + period).max(Instant::now() + rounds.spacing(last_took));
                     rounds.begin(self.take_waiting(due));
                 }
@@ -194,6 +228,13 @@ impl FreshnessChecker {
         self.begun.fetch_add(1, SeqCst);
         waiting.due = Some(next_due);
         take(&mut waiting.threads)
+    }
+
+    /// Every core reads it, so it is written only when it changes.
+    fn set_anchor_slow(&self, is_slow: bool) {
+        if self.is_anchor_slow() != is_slow {
+            self.is_anchor_slow.store(is_slow, Relaxed);
+        }
     }
 
     fn set_out_of_touch(&self, is_out_of_touch: bool) {

@@ -72,6 +72,10 @@ impl Gate {
         Self { parts, ..self }
     }
 
+    pub fn is_half_full(&self) -> bool {
+        self.inside.load(Relaxed) > self.limit.saturating_mul(self.parts) / 2
+    }
+
     pub fn enter(&self) -> Result<Pass<&Self>, Refusal> {
         let parts = self.parts;
         self.count_in(parts).map(|counted_for| Pass { gate: self, parts, counted_for })

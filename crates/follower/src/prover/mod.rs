@@ -113,7 +113,7 @@ pub async fn run(
         &follower,
         cosignature_store.clone(),
         past,
-        &settings,
+        (&settings, &exposure),
     ));
     let (watched, name) = (prover.clone(), transport.name().to_owned());
     let _answering = transport.vitals().answer_from(move || {
@@ -125,13 +125,9 @@ pub async fn run(
     // thread.
     let _rounds = AbortOnDropHandle::new(users.side_runtime().spawn({
         let (prover, transport) = (prover.clone(), transport.clone());
-        let rounds = settings.rounds;
         async move {
             let held = prover.reader.subscribe();
-            prover
-                .freshness_checker
-                .hold_rounds(transport, held, rounds, freshness::WARM_EVERY)
-                .await
+            prover.freshness_checker.hold_rounds(transport, held, freshness::WARM_EVERY).await
         }
     }));
     let reader = prover.reader.clone();

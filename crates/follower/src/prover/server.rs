@@ -8,7 +8,7 @@ use rootbook_feed::{CosignatureStore, FeedClient, LiveTrust};
 use rootbook_io::{Host, Lane, READ_THREADS, Turns, reached};
 use rootbook_protocol::{BatchNumber, ProofRequest, SignedHeader, SigningKey, SliceRange, Tag};
 use rootbook_replica::{Follower, Phase, PinError, Pinned, Progress, ProveError, Reader};
-use rootbook_rpc::{Lack, NodeStatus, Refusal, Role, State, StatusCode, Transport};
+use rootbook_rpc::{Exposure, Lack, NodeStatus, Refusal, Role, State, StatusCode, Transport};
 use rootbook_store::HistoryStore;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -40,6 +40,7 @@ const DISK_PROOFS_AT_ONCE: usize = 1;
 const COLD_PROOFS_AT_ONCE: usize = 4_096;
 /// While the ledger is silent, a patient caller waits only this long to hear that it is back.
 const SILENT_LEDGER_WAIT: Duration = Duration::from_millis(20);
+const STATUS_WAIT: Duration = Duration::from_millis(1_300);
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(50);
 const DAMAGED: &str = "the proof server is repairing damaged slices";
 /// The detail of a server that drops an auditor's cosignatures.
@@ -95,7 +96,7 @@ impl Prover {
         follower: &Follower,
         cosignature_store: CosignatureStore,
         past: Arc<Past>,
-        settings: &Settings,
+        (settings, exposure): (&Settings, &Exposure),
     ) -> Self {
         let large = |what| {
             Arc::new(
@@ -113,7 +114,7 @@ impl Prover {
             ),
             cosignature_store,
             handovers: Handovers::default(),
-            freshness_checker: FreshnessChecker::default(),
+            freshness_checker: FreshnessChecker::new(settings.rounds, exposure),
             holders: Holders::new(transport.clone(), settings.routing),
             reach: Reach::default(),
             past,
@@ -222,12 +223,26 @@ impl Prover {
     /// A `patient` caller waits for a round even while the last ones failed.
     pub async fn freshness(&self, patient: bool) -> Freshness {
         // After a fork, the ledger's batch numbers say nothing about our batches.
-        if self.is_halted() {
+        if self.is_halted() || self.has_no_room_to_wait() {
             Freshness::Stale
         } else if patient {
             self.patient_round().await
         } else {
             self.freshness_checker.check().await
+        }
+    }
+
+    /// Those who wait for a slow anchor get half of the places, so that nobody is refused for their sake.
+    fn has_no_room_to_wait(&self) -> bool {
+        let gates = [&self.requests, &*self.large_requests, &self.root_waits];
+        self.freshness_checker.is_anchor_slow() && gates.into_iter().any(Gate::is_half_full)
+    }
+
+    /// An operator's question does not wait for a slow anchor, or the server would seem to be down.
+    async fn is_stale(&self) -> bool {
+        match timeout(STATUS_WAIT, self.freshness(false)).await {
+            Ok(freshness) => !freshness.is_fresh(),
+            Err(_) => self.freshness_checker.is_out_of_touch(),
         }
     }
 
@@ -357,7 +372,7 @@ impl Prover {
         let state = match self.readiness() {
             Err(_) if self.is_halted() => State::Halted,
             Err(_) => State::Joining,
-            Ok(()) if !self.freshness(false).await.is_fresh() => State::Stale,
+            Ok(()) if self.is_stale().await => State::Stale,
             Ok(()) => State::Ready,
         };
         let header = self.reader.newest().map(|pinned| *pinned.published().header());

@@ -137,7 +137,8 @@ pub struct RoundSettings {
     /// The most of this server once it answers 500 requests a second. Fewer rounds leave it
     /// more time for proofs.
     pub busy_per_s: NonZero<u32>,
-    /// How long a round waits for a majority, and for this server to come within 2 batches of it.
+    /// How long a round waits for a majority, and for this server to come within 2 batches of it. While the
+    /// anchor is slow, the wait for a look at it is extra.
     pub timeout_ms: u64,
 }
 

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use super::handle::{Anchor, AnchorError};
+use super::slowness::Slowness;
 use super::way::RightOfWay;
 use crate::halt::Halt;
 use crate::rules::chain::Standing;
@@ -44,6 +45,7 @@ pub struct KnownAnchor {
     /// From the anchor or from peers. What a slot holds never changes.
     slots: watch::Sender<BTreeMap<u64, Arc<Slot>>>,
     pub(super) way: RightOfWay,
+    pub slowness: Slowness,
     /// The newest that a checkpoint has named.
     recalled_slot: AtomicU64,
     pub(super) standing: watch::Sender<Standing>,
@@ -65,6 +67,7 @@ impl KnownAnchor {
             anchor,
             slots: watch::Sender::default(),
             way: RightOfWay::default(),
+            slowness: Slowness::default(),
             recalled_slot: AtomicU64::new(FOUNDING_SLOT),
             standing: watch::Sender::new(Standing::Unread { slot: FOUNDING_SLOT }),
             wanted_commit: watch::Sender::new(LogId::GENESIS),
@@ -276,6 +279,7 @@ impl KnownAnchor {
     pub(super) async fn round_trip(&self) -> Option<Duration> {
         let began = Instant::now();
         self.anchor.require(FOUNDING_SLOT).await.ok()?;
+        self.slowness.note_read(began.elapsed());
         if self.locks_names() {
             self.way.note_read(began.elapsed());
         }

@@ -19,8 +19,8 @@ use rootbook_io::Clock;
 use rootbook_protocol::BatchNumber;
 use rootbook_rpc::Refusal;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use self::glances::Glances;
 pub use self::glances::Share;
@@ -40,9 +40,16 @@ pub struct Lease {
     anchor: Arc<KnownAnchor>,
     clock: Arc<dyn Clock>,
     reading: watch::Sender<Option<Reading>>,
-    /// It outlives the question that began it, which does not wait while the last read holds.
-    renewal: Mutex<Option<AbortOnDropHandle<()>>>,
+    renewals: Mutex<Renewals>,
     glances: Glances,
+}
+
+/// Each outlives the question that began it, which does not wait while the last read holds. They overlap,
+/// since on a slow anchor two in turn take longer than a lease lasts.
+#[derive(Default)]
+struct Renewals {
+    under_way: JoinSet<()>,
+    last_began: Option<Instant>,
 }
 
 /// Neither a peer's word nor a write makes one. A write can find its own bytes in a slot that a peer
@@ -61,7 +68,7 @@ impl Lease {
             anchor,
             clock,
             reading: watch::Sender::default(),
-            renewal: Mutex::default(),
+            renewals: Mutex::default(),
             glances,
         }
     }
@@ -89,7 +96,8 @@ impl Lease {
     /// The newest batch that an anchor outside had when this was called, or a folder at the last read.
     pub async fn newest_anchored(&self, share: Share) -> Result<BatchNumber, Refusal> {
         self.renew_if_due();
-        let last = timeout(ANSWER_PATIENCE, self.last_in_force(share)).await.map_err(|_| {
+        let patience = ANSWER_PATIENCE + self.anchor.slowness.allowance().0;
+        let last = timeout(patience, self.last_in_force(share)).await.map_err(|_| {
             Refusal::unavailable(
                 "the anchor has not lately shown that this ledger is still in force",
             )
@@ -138,20 +146,26 @@ impl Lease {
         if self.reading.borrow().as_ref().is_some_and(|it| self.age(it) < RENEW_AFTER) {
             return;
         }
-        let mut renewal = self.renewal.lock();
-        if renewal.as_ref().is_some_and(|it| !it.is_finished()) {
+        let Renewals { under_way, last_began } = &mut *self.renewals.lock();
+        while under_way.try_join_next().is_some() {}
+        if !under_way.is_empty() && last_began.is_some_and(|it| it.elapsed() < RENEW_AFTER) {
             return;
         }
+        *last_began = Some(Instant::now());
         let (anchor, reading) = (self.anchor.clone(), self.reading.clone());
-        let (began, began_ms) = (Instant::now(), self.clock.unix_ms());
-        let has_time = self.held().is_some();
-        *renewal = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+        let (clock, has_time) = (self.clock.clone(), self.held().is_some());
+        under_way.spawn(async move {
             let _reading =
                 if has_time { Some(anchor.way.read_between_writes().await) } else { None };
-            match timeout(LEASE, anchor.last()).await {
-                Ok(Ok(last)) => _ = reading.send_replace(Some(Reading { began, began_ms, last })),
-                _ => sleep(PAUSE_AFTER_FAILURE).await,
-            }
-        })));
+            let (began, began_ms) = (Instant::now(), clock.unix_ms());
+            let Ok(Ok(last)) = timeout(LEASE, anchor.last()).await else {
+                return sleep(PAUSE_AFTER_FAILURE).await;
+            };
+            reading.send_modify(|reading| {
+                if reading.as_ref().is_none_or(|held| held.began <= began) {
+                    *reading = Some(Reading { began, began_ms, last });
+                }
+            });
+        });
     }
 }

@@ -11,12 +11,14 @@
 //! | `known.rs` | What a running node knows of the anchor, and what the log's recovery asks of it. |
 //! | `keeper.rs` | The node's tasks, which write and watch it. |
 //! | `lease.rs` | For how long a read of its end lets the node vouch for freshness. |
+//! | `slowness.rs` | How long such a read is worth waiting for. |
 //! | `way.rs` | Keeping those reads off the slot that the node is writing. |
 
 mod handle;
 pub mod keeper;
 mod known;
 pub mod lease;
+mod slowness;
 mod way;
 
 pub use self::handle::{Anchor, AnchorError};

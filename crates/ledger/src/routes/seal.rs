@@ -9,7 +9,8 @@ use rootbook_io::reached;
 use rootbook_protocol::BatchNumber;
 use rootbook_raft::Members;
 use rootbook_rpc::newest::{
-    EDITION_HEADER, LOOK_HEADER, LOOKERS_HEADER, Look, Lookers, VOTERS_HEADER, seal_path,
+    ALLOWANCE_HEADER, EDITION_HEADER, LOOK_HEADER, LOOKERS_HEADER, Look, Lookers, VOTERS_HEADER,
+    seal_path,
 };
 use rootbook_rpc::{Peer, Refusal, Request, Response, Role, reply};
 use tokio::time::sleep;
@@ -39,6 +40,7 @@ pub async fn answer(node: &Node, caller: Role, request: &Request) -> Result<Resp
     // A machine that was resumed with its memory may have lost what the anchor has.
     let mut answer = reply::bytes(sealed.max(anchored).to_be_bytes().to_vec());
     answer.headers_mut().insert(LOOK_HEADER, look.name().parse().map_err(Refusal::unavailable)?);
+    answer.headers_mut().insert(ALLOWANCE_HEADER, node.anchor.slowness.allowance().header_value());
     if counts_others && let Ok(voters) = Vec::from_iter(members.voters()).join(",").parse() {
         answer.headers_mut().insert(VOTERS_HEADER, voters);
     }
@@ -77,7 +79,7 @@ async fn look(
         };
         let by_any_peer = async {
             node.lease.until_overdue().await;
-            under_a_lease_of(node.transport.peers(Role::Ledger), members).await
+            under_a_lease_of(node, node.transport.peers(Role::Ledger), members).await
         };
         tokio::select! {
             biased;
@@ -88,7 +90,7 @@ async fn look(
         }
     };
     let Some(leader) = other_leader else { return by_itself.await };
-    let mut by_leader = Box::pin(under_a_lease_of(vec![leader], members));
+    let mut by_leader = Box::pin(under_a_lease_of(node, vec![leader], members));
     tokio::select! {
         biased;
         said = &mut by_leader => return match said {
@@ -106,12 +108,13 @@ async fn look(
 
 /// Any lease of this ledger will do, if it holds after the question came. A restored ledger does not
 /// answer this node's key.
-async fn under_a_lease_of(peers: Vec<Peer>, members: &Members) -> Option<BatchNumber> {
+async fn under_a_lease_of(node: &Node, peers: Vec<Peer>, members: &Members) -> Option<BatchNumber> {
     if peers.is_empty() {
         return None;
     }
     let path = seal_path(members.voters());
-    let ask = |peer: Peer| Box::pin(peer.get(&path).timeout(PEER_PATIENCE).bytes(size_of::<u64>()));
+    let patience = PEER_PATIENCE + node.anchor.slowness.allowance().0;
+    let ask = |peer: Peer| Box::pin(peer.get(&path).timeout(patience).bytes(size_of::<u64>()));
     let (seal, _) = select_ok(peers.into_iter().map(ask)).await.ok()?;
     Some(BatchNumber::from_be_bytes(seal[..].try_into().ok()?))
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use rootbook_ledger::Past;
 use rootbook_objects::Faults;
-use tokio::time::{Instant, sleep};
+use rootbook_rpc::newest::{LOOKERS_HEADER, LookAllowance, Lookers, ask_for_seal, seal_path};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::harness::{AnchorKind, Cluster};
 
@@ -33,6 +34,34 @@ async fn a_batch_takes_one_slot_though_that_takes_three_seconds() {
     let before = cluster.anchor().last(0).await.unwrap().number;
     cluster.trade(3).await;
     assert_eq!(cluster.anchor().last(0).await.unwrap().number, before + 3);
+}
+
+/// Every wait for a look was a fixed time, and two renewals of the lease in turn outlasted it.
+#[tokio::test(start_paused = true)]
+async fn the_leader_looks_within_a_clients_patience_though_each_request_takes_1500_ms() {
+    for is_minio in [false, true] {
+        let delay = 1500 * MS;
+        let mut cluster =
+            with_anchor(Faults { delay, wants_syncs: is_minio, ..Faults::default() }).await;
+        let path = seal_path(cluster.machines.iter().map(|machine| machine.name.as_str()));
+        let (asker, leader) = (cluster.transport("exchange"), cluster.peer(cluster.leader().await));
+        let asking = tokio::spawn(async move {
+            let question = || {
+                let call = ask_for_seal(&asker, &leader, &path);
+                call.header(LOOKERS_HEADER, Lookers::Leader.name()).timeout(2400 * MS).send()
+            };
+            while question().await.is_err() {}
+            for _ in 0..30 {
+                let answer = question().await.unwrap();
+                assert_eq!(LookAllowance::said_in(answer.headers()), Some(LookAllowance::MOST));
+            }
+        });
+        while !asking.is_finished() {
+            timeout(20 * delay, cluster.trade(1)).await.expect("roots go on");
+            assert!(cluster.anchor().last(0).await.unwrap().number < 50, "no look ends");
+        }
+        asking.await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,9 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::newest::{LOOKERS_HEADER, Look, Lookers, VOTERS_HEADER, ask_for_seal, seal_path};
+use rootbook_rpc::newest::{
+    LOOKERS_HEADER, Look, LookAllowance, Lookers, VOTERS_HEADER, ask_for_seal, seal_path,
+};
 use rootbook_rpc::{Peer, Role, Transport};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -25,11 +27,19 @@ const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(20);
 /// A round that has a majority's seals waits this long for the leader's look, and then asks all for one.
 const LEADER_IS_OVERDUE: Duration = Duration::from_millis(100);
+/// A node's allowance stands against lower ones for this long. Each is asked more often.
+const ALLOWANCE_STANDS: Duration = Duration::from_secs(3);
+/// No round has this number.
+const FOR_NO_ROUND: u64 = 0;
 
 pub struct Rounds {
     transport: Transport,
     held: watch::Receiver<Option<BatchNumber>>,
     timeout: Duration,
+    /// No round lasts longer, however slow the anchor.
+    longest: Duration,
+    /// The highest that a ledger node has lately given, and when.
+    allowance: (LookAllowance, Instant),
     last_number: u64,
     /// The question, which names the ledger nodes that are counted, and the first round that put it.
     question: (String, u64),
@@ -60,6 +70,8 @@ pub struct Round {
     seals: Vec<Heard>,
     /// When a majority had answered.
     counted_at: Option<Instant>,
+    /// When it had a look too, and no other could help.
+    looked_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -76,6 +88,7 @@ struct Answer {
     round: u64,
     seal: Option<BatchNumber>,
     look: Look,
+    allowance: Option<LookAllowance>,
     voters: Option<Vec<String>>,
 }
 
@@ -84,12 +97,15 @@ impl Rounds {
         transport: Transport,
         held: watch::Receiver<Option<BatchNumber>>,
         timeout: Duration,
+        longest: Duration,
     ) -> Self {
         let (question, voters, under_way, lines, answers) = Default::default();
         Self {
             transport,
             held,
             timeout,
+            longest,
+            allowance: (LookAllowance::default(), Instant::now()),
             last_number: 0,
             question,
             voters,
@@ -103,6 +119,23 @@ impl Rounds {
 
     pub fn is_idle(&self) -> bool {
         self.under_way.is_empty()
+    }
+
+    /// From when the oldest round shows that requests wait long for a slow anchor, unless it ends first.
+    pub fn slow_from(&self) -> Option<Instant> {
+        Some(self.under_way.front()?.began + self.slow_round()?)
+    }
+
+    /// `None` while the anchor is quick, when a long round has another cause.
+    pub fn slow_round(&self) -> Option<Duration> {
+        Some(self.timeout / 2).filter(|long| self.allowance.0.0 >= *long)
+    }
+
+    /// The time that it waits for a look is extra, as far as the allowance goes.
+    fn deadline_of(&self, round: &Round) -> Instant {
+        let (LookAllowance(allowance), _) = self.allowance;
+        let waited = round.looked_at.map_or(allowance, |at| allowance.min(at - round.began));
+        round.began + (self.timeout + waited).min(self.longest)
     }
 
     pub fn has_room(&self) -> bool {
@@ -119,7 +152,14 @@ impl Rounds {
         let seals = self.recount();
         self.last_number += 1;
         let (began, number) = (Instant::now(), self.last_number);
-        self.under_way.push_back(Round { began, waiting, number, seals, counted_at: None });
+        self.under_way.push_back(Round {
+            began,
+            waiting,
+            number,
+            seals,
+            counted_at: None,
+            looked_at: None,
+        });
     }
 
     /// Settles whom to count, and gives a place for each one's answer.
@@ -136,7 +176,9 @@ impl Rounds {
             // An answer holds only among the nodes that its question named.
             self.last_number += 1;
             self.question = (path, self.last_number);
-            self.under_way.iter_mut().for_each(|round| round.seals.clone_from(&seals));
+            self.under_way
+                .iter_mut()
+                .for_each(|round| (round.seals, round.looked_at) = (seals.clone(), None));
         }
         seals
     }
@@ -154,7 +196,7 @@ impl Rounds {
                 return (self.under_way.remove(place).expect("it was just found"), freshness);
             }
             self.ask_the_unheard();
-            let deadline = self.under_way.front().map(|oldest| oldest.began + self.timeout);
+            let deadline = self.under_way.front().map(|oldest| self.deadline_of(oldest));
             let overdue = self.under_way.iter().find_map(Round::look_is_due);
             let overdue = overdue.filter(|_| self.lookers == Lookers::Leader);
             tokio::select! {
@@ -175,8 +217,14 @@ impl Rounds {
     }
 
     /// An answer counts for each round that had begun when it was asked for.
-    fn hear(&mut self, Answer { node, line, round, seal, look, voters }: Answer) {
+    fn hear(&mut self, Answer { node, line, round, seal, look, allowance, voters }: Answer) {
         self.lines_to(&node)[line].asked = None;
+        let (standing, since) = self.allowance;
+        if let Some(said) =
+            allowance.filter(|it| *it >= standing || since.elapsed() > ALLOWANCE_STANDS)
+        {
+            self.allowance = (said, Instant::now());
+        }
         if look == Look::TakenAsLeader {
             self.lookers = Lookers::Leader;
         }
@@ -204,21 +252,20 @@ impl Rounds {
             if lines.iter().all(|line| line.asked < Some(number))
                 && let Some(free) = lines.iter().position(|line| line.asked.is_none())
             {
-                self.ask(node, free, self.lookers);
+                self.ask(node, free, self.last_number, self.lookers);
             }
         }
     }
 
     /// Uses the next connection to each node. An idle one would be closed, and far from the ledger a
-    /// round has no time for a handshake.
+    /// round has no time for a handshake. These answers wait for no look, so they also tell of an anchor
+    /// that has become too slow for any round.
     pub fn keep_warm(&mut self) {
         let line = self.next_to_warm;
         self.next_to_warm = (line + 1) % LINES;
-        // The answers count for any round that is under way.
-        let lookers = if self.is_idle() { Lookers::None } else { self.lookers };
         for Heard { node, .. } in self.recount() {
             if self.lines_to(&node)[line].asked.is_none() {
-                self.ask(node, line, lookers);
+                self.ask(node, line, FOR_NO_ROUND, Lookers::None);
             }
         }
     }
@@ -228,27 +275,28 @@ impl Rounds {
         self.lines.entry(node.to_owned()).or_insert_with(|| std::array::from_fn(line))
     }
 
-    fn ask(&mut self, node: String, line: usize, lookers: Lookers) {
-        let (round, path) = (self.last_number, self.question.0.clone());
+    fn ask(&mut self, node: String, line: usize, round: u64, lookers: Lookers) {
+        let (path, patience) = (self.question.0.clone(), QUESTION_TIMEOUT + self.allowance.0.0);
         let transport = self.transport.clone();
         let Line { peer, asked } = &mut self.lines_to(&node)[line];
         *asked = Some(round);
         let question = ask_for_seal(&transport, peer, &path)
             .header(LOOKERS_HEADER, lookers.name())
-            .timeout(QUESTION_TIMEOUT);
+            .timeout(patience);
         self.answers.push(Box::pin(async move {
             let reply = question.send().await.ok();
             let voters =
                 reply.as_ref().and_then(|it| it.headers().get(VOTERS_HEADER)?.to_str().ok());
             let voters = voters.map(|names| names.split(',').map(str::to_owned).collect());
             let look = reply.as_ref().map_or(Look::Skipped, |it| Look::said_in(it.headers()));
+            let allowance = reply.as_ref().and_then(|it| LookAllowance::said_in(it.headers()));
             let bytes = OptionFuture::from(reply.map(|it| it.bytes(size_of::<u64>()))).await;
             let bytes = bytes.and_then(Result::ok);
             let seal = bytes.and_then(|it| it[..].try_into().ok()).map(BatchNumber::from_be_bytes);
             if seal.is_none() {
                 sleep(PAUSE_AFTER_ERROR).await;
             }
-            Answer { node, line, round, seal, look, voters }
+            Answer { node, line, round, seal, look, allowance, voters }
         }));
     }
 }
@@ -263,6 +311,9 @@ impl Round {
         }
         if self.counted_at.is_none() && self.by_majority().is_some() {
             self.counted_at = Some(Instant::now());
+        }
+        if self.looked_at.is_none() && self.counted_at.is_some() && !self.could_use_a_look() {
+            self.looked_at = Some(Instant::now());
         }
     }
 
@@ -280,11 +331,14 @@ impl Round {
         self.seals.iter().filter_map(|it| it.with_look).min()
     }
 
-    /// When to stop waiting for the leader, unless no other look could help. A deposed one may have
-    /// answered with seals that will never commit.
+    /// A deposed leader may have answered with seals that will never commit.
+    fn could_use_a_look(&self) -> bool {
+        self.by_look().is_none_or(|look| Some(look) > self.by_majority())
+    }
+
+    /// When to stop waiting for the leader, unless no other look could help.
     fn look_is_due(&self) -> Option<Instant> {
-        let could_help = self.by_look().is_none_or(|look| Some(look) > self.by_majority());
-        Some(self.counted_at? + LEADER_IS_OVERDUE).filter(|_| could_help)
+        Some(self.counted_at? + LEADER_IS_OVERDUE).filter(|_| self.could_use_a_look())
     }
 
     fn so_far(&self) -> Freshness {

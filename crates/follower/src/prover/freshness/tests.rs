@@ -8,13 +8,17 @@ use futures::future::join_all;
 use futures::stream::FuturesOrdered;
 use rootbook_io::{Network, Pipes, Tcp};
 use rootbook_protocol::BatchNumber;
-use rootbook_rpc::newest::{LOOK_HEADER, LOOKERS_HEADER, Look, Lookers, VOTERS_HEADER};
+use rootbook_rpc::newest::{
+    ALLOWANCE_HEADER, LOOK_HEADER, LOOKERS_HEADER, Look, LookAllowance, Lookers, VOTERS_HEADER,
+};
 use rootbook_rpc::{Member, Refusal, Request, Roster, reply};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use self::Mood::{Answering, Delayed, Far, Refusing};
 use super::*;
+
+mod slow_anchor;
 
 /// Fewer than a test's sockets allow, so that the limit shows.
 const ROUNDS_PER_S: NonZero<u32> = NonZero::new(1_000).unwrap();
@@ -40,6 +44,8 @@ struct Node {
     voters: OnceLock<&'static str>,
     /// What it says of the anchor if only the leader need look, and if all must. By default nothing.
     looks: OnceLock<[Look; 2]>,
+    /// How long a look at the anchor takes, and what the node says of that.
+    anchor: Mutex<(Duration, Option<LookAllowance>)>,
 }
 
 struct Fixture {
@@ -54,6 +60,17 @@ impl Fixture {
     }
 
     async fn over(
+        network: Arc<dyn Network>,
+        held: BatchNumber,
+        nodes: &[(u64, Mood)],
+        timeout: Duration,
+        warm_every: Duration,
+    ) -> Self {
+        Self::exposed(&Exposure::Loopback, network, held, nodes, timeout, warm_every).await
+    }
+
+    async fn exposed(
+        exposure: &Exposure,
         network: Arc<dyn Network>,
         held: BatchNumber,
         nodes: &[(u64, Mood)],
@@ -82,6 +99,7 @@ impl Fixture {
                 questions: watch::Sender::new(0),
                 voters: OnceLock::new(),
                 looks: OnceLock::new(),
+                anchor: Mutex::default(),
             });
             started.push(node.clone());
             let answer = move |_, request: Request| {
@@ -97,6 +115,14 @@ impl Fixture {
                     }
                     node.state.subscribe().wait_for(|now| now.1 != Delayed).await.unwrap();
                     let mut answer = reply::bytes(seal.to_be_bytes().to_vec());
+                    let (look, allowance) = *node.anchor.lock();
+                    if !look.is_zero() && request.headers()[LOOKERS_HEADER] != Lookers::None.name()
+                    {
+                        sleep(look).await;
+                    }
+                    if let Some(allowance) = allowance {
+                        answer.headers_mut().insert(ALLOWANCE_HEADER, allowance.header_value());
+                    }
                     if let Some(voters) = node.voters.get() {
                         answer.headers_mut().insert(VOTERS_HEADER, voters.parse().unwrap());
                     }
@@ -112,14 +138,12 @@ impl Fixture {
         }
         let transport = Transport::plain(network, "prover", Roster::new(members).unwrap());
         let (held, watched) = watch::channel(Some(held));
-        let checker = Arc::new(FreshnessChecker::default());
         let timeout_ms = timeout.as_millis() as u64;
         let settings =
             RoundSettings { timeout_ms, per_s: ROUNDS_PER_S, ..RoundSettings::default() };
+        let checker = Arc::new(FreshnessChecker::new(settings, exposure));
         let holder = checker.clone();
-        tokio::spawn(
-            async move { holder.hold_rounds(transport, watched, settings, warm_every).await },
-        );
+        tokio::spawn(async move { holder.hold_rounds(transport, watched, warm_every).await });
         Self { nodes: started, held, checker }
     }
 

@@ -14,6 +14,7 @@ use rootbook_io::{Clock, Host, Listener, MemoryDisk, Network, Stream, SystemCloc
 use rootbook_objects::MemoryStore;
 use rootbook_protocol::*;
 use rootbook_protocol::{BatchId, BatchNumber};
+use rootbook_rpc::newest::{ALLOWANCE_HEADER, LOOKERS_HEADER, LookAllowance, Lookers};
 use rootbook_rpc::{Member, Refusal, Request, Role, Roster, Transport, reply};
 use rootbook_store::{Command, History, Life, Policy, Run};
 use tokio::sync::watch;
@@ -92,6 +93,8 @@ pub struct Switches {
     /// Added to the newest batch in answers to `/v1/seal`: batches that the feed has not carried.
     pub seals_ahead: AtomicU64,
     pub seals_are_down: AtomicBool,
+    /// A look at it then lasts until this is switched off.
+    pub anchor_is_slow: watch::Sender<bool>,
     /// As on a relay whose ledger nodes are down.
     pub has_no_pieces: AtomicBool,
     pub has_no_handovers: AtomicBool,
@@ -161,6 +164,7 @@ impl Ledger {
             let query = request.uri().query().and_then(|it| it.strip_prefix("from="));
             let from = query.and_then(|it| it.split_once("&slices=")?.0.parse::<u64>().ok());
             let is_too_old = from.is_some_and(|from| from < watched.streams_from.load(SeqCst));
+            let mut anchor_is_slow = watched.anchor_is_slow.subscribe();
             let days_slow = watched.days_slow.load(SeqCst);
             let now_ms = watched.clock.unix_ms();
             async move {
@@ -173,6 +177,16 @@ impl Ledger {
                         Err(Refusal::unavailable("the oldest headers are lost"))
                     }
                     "/v1/seal" if is_down => std::future::pending().await,
+                    "/v1/seal" if *anchor_is_slow.borrow() => {
+                        if request.headers()[LOOKERS_HEADER] != Lookers::None.name() {
+                            drop(anchor_is_slow.wait_for(|is_slow| !is_slow).await);
+                        }
+                        let mut answer = reply::bytes(seal.to_be_bytes().to_vec());
+                        answer
+                            .headers_mut()
+                            .insert(ALLOWANCE_HEADER, LookAllowance::MOST.header_value());
+                        Ok(answer)
+                    }
                     "/v1/seal" => Ok(reply::bytes(seal.to_be_bytes().to_vec())),
                     "/v1/mandate" if !is_down => {
                         let mandate = Mandate::new(LEDGER, key(PROVER_KEY).public(), seal, &key(0));

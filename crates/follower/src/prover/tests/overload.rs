@@ -28,6 +28,33 @@ async fn a_flood_is_refused_past_the_limit_while_batches_go_on() {
 }
 
 #[tokio::test]
+async fn those_who_wait_for_a_slow_anchor_leave_half_of_the_places_to_others() {
+    let ledger = Ledger::start().await;
+    let rounds = giving_up_after(6_000);
+    let Running { server, .. } =
+        Running::start(&ledger, Settings { requests_at_once: 10, rounds, ..patient() }).await;
+    ledger.switches.anchor_is_slow.send_replace(true);
+    let waiting = Vec::from_iter((0..5).map(|_| {
+        let server = server.clone();
+        tokio::spawn(async move { server.fetch(&request(None, [1])).await.unwrap() })
+    }));
+    let request = request(None, [1]);
+    eventually(async || {
+        timeout(Duration::from_millis(300), server.fetch(&request)).await.ok()?.ok()
+    })
+    .await;
+    for _ in 0..20 {
+        let answer = server.fetch(&request).await.unwrap();
+        check(&ledger, &answer, [1]);
+        assert!(answer.stale);
+    }
+    ledger.switches.anchor_is_slow.send_replace(false);
+    for answer in waiting {
+        assert!(!answer.await.unwrap().stale);
+    }
+}
+
+#[tokio::test]
 async fn waits_for_roots_have_a_limit_of_their_own_and_end_with_their_callers() {
     let ledger = Ledger::start().await;
     let Running { server, .. } =

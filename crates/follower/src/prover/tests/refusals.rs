@@ -53,7 +53,7 @@ async fn bare_server(ledger: &Ledger, workers: Arc<dyn Workers>) -> Arc<Prover> 
         &follower,
         store,
         past,
-        &settings,
+        (&settings, &Exposure::Loopback),
     );
     tokio::spawn(follower.run(|_| {}, CancellationToken::new()));
     tokio::select! {

@@ -3,11 +3,13 @@
 //! However many ask, five ledger nodes make under 200 reads a second for freshness: 143 by the leader, 34
 //! by all the others while it is silent, and 4 by each to renew its lease.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rootbook_rpc::newest::LookAllowance;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -25,6 +27,7 @@ const AT_ONCE: usize = 4;
 const OVERLAP_AFTER: Duration = Duration::from_millis(20);
 /// Likewise for its own, which may have failed.
 const REPEAT_AFTER: Duration = Duration::from_millis(200);
+/// A glance that takes this much more than its allowance has failed. It goes on, to show how slow the anchor is.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Each failure in a row doubles the pause before the next glance, up to this.
 const LONGEST_PAUSE: Duration = Duration::from_millis(320);
@@ -140,8 +143,13 @@ impl Glances {
                 let mut pace = pace.lock();
                 pace.due = pace.due.max(Instant::now()) + gap * reads;
             };
-            let found = timeout(PATIENCE, find_end(&anchor, pay_for_more)).await;
+            let mut finding = pin!(find_end(&anchor, pay_for_more));
+            let mut found = timeout(PATIENCE + anchor.slowness.allowance().0, &mut finding).await;
             pace.lock().note_end(!matches!(found, Ok(Ok(_))));
+            drop(turn);
+            if found.is_err() {
+                found = timeout(LookAllowance::MOST.0, finding).await;
+            }
             if let Ok(Ok(Some(last))) = found {
                 newest.send_modify(|newest| {
                     if newest.as_ref().is_none_or(|it| it.number < number) {
@@ -149,7 +157,6 @@ impl Glances {
                     }
                 });
             }
-            drop(turn);
         });
     }
 }
