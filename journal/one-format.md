@@ -41,6 +41,32 @@ A switch in the log would have spared that wait: new nodes write the old format 
 
 One trap: a leader's first entry is empty, and has no version. A close that it inherits may be of version 3. So a log is closed to old leaders only once a versioned entry of the new leader is committed.
 
+## The log chooses the format
+
+"Only a leader writes" was true of entries alone. Any node writes slots, and each writes checkpoints. So [an upgraded follower could not go back](bugs/upgraded-follower-cannot-go-back.md), and
+[one late slot halted the old nodes](bugs/pause-of-the-bucket-halts-a-rolling-upgrade.md).
+
+The three versions are now one `Format`, in `crates/ledger/src/rules/format.rs`:
+
+- A leader logs entries in its program's format, as before.
+- A checkpoint has the format of the one before it, or of the newest committed entry if that is later.
+- A slot has the format of the one before it, or its writer's log's if that is later. Markers keep it. A restore's new log has the newest, and so has an anchor that continues no other.
+- Each node tells its peers which entries it reads. While the log's format is older than its own and those who read its entries are no majority, it is hindered, and so leads only as a last resort.
+
+No old path is kept for this. The older layouts are the newer without some fields, and only a newer entry can fill those.
+
+| Option | Verdict |
+|---|---|
+| Old versions until a note or a limit needs the new | Unsafe. Entry 4 also stops an old leader from cancelling a close whose early slot is on its way, and no field shows that. Checkpoint 3 stands in for those entries. |
+| Rising when an entry is read | A new node that led for a moment, unheard, would go on to write slots that the old leader cannot read. So it rises at the commit. An early slot needs its close committed, so it is always of the newer format. |
+| Rising once every voter has shown its version | A dead node would hold it back, and the leader would need both formats of each entry. |
+| Hindered while any voter is old | No old node would ever halt. But the last step of every upgrade, stopping the old leader, would wait 700 ms for a successor. |
+
+**For the next format,** add a variant with entry 5, checkpoint 4 and slot 3. All of it then begins at one point, the first committed entry of a new leader. A marker that needs slot 3 must wait until the log has risen.
+Nodes learn of that commit at different times, so a change to a command's result must go by the command's own entry, as `limits_id` does. 0.4.0 sends no version to its peers, and so counts as old.
+
+A slot that a peer tells of was never checked for its version, so a node could have dropped what it did not know from the next slot. It is now refused like one from the anchor. Released programs still take it.
+
 ## The note
 
 A connector must know, after any takeover or restore, how far into its topic the saved batches reach. A place that is kept anywhere else is either ahead of the ledger or behind it. So it goes with the batch.
