@@ -33,6 +33,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [The anchor](anchor.md)
 - [The anchor in etcd](anchor-in-etcd.md)
 - [A slow anchor, and the batches that were sent twice](a-slow-anchor.md)
+- [Waiting for a slow anchor, without losing a proof](waiting-for-a-slow-anchor.md)
 - [Writing the anchor while the seal commits](anchor-beside-the-seal.md)
 - [A root in one round trip](one-round-for-a-root.md)
 - [Why a tag sleeps on a MinIO of four](minios-locks.md)
