@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `rootbook kafka` on a cluster and a Tansu of its own, and checks the books that it makes.
+"""Times `rootbook kafka` on a cluster and an Apache Kafka of its own, and checks the books that it makes.
 
 Events are written by librdkafka, so this needs `pip install confluent-kafka`. ROOTBOOK names the command.
 """
@@ -97,16 +97,14 @@ def main(stack: ExitStack) -> None:
     flags.add_argument("--compression", default="lz4")
     flags.add_argument("--port", type=int, default=21_000)
     given = flags.parse_args()
-    tansu = subprocess.check_output(REPO / "scripts/kafka-broker", text=True).strip()
     os.chdir(stack.enter_context(tempfile.TemporaryDirectory()))
-    address = f"127.0.0.1:{given.port}"
-    urls = ["--listener-url", f"tcp://{address}", "--advertised-listener-url", f"tcp://{address}"]
-    start(stack, [tansu, "broker", "--silent", "--storage-engine", "memory://tansu/", *urls])
+    address = f"127.0.0.1:{given.port + 1}"
+    start(stack, ["env", "KAFKA_HEAP=1g", str(REPO / "scripts/kafka-broker"), "kafka", str(given.port), "0"])
 
     books = {(account, asset): 10**9 for account in range(given.accounts) for asset in ("BTC", "USDT")}
     write(books)
     Path("secret").write_text(os.urandom(32).hex())
-    init = f"init c --genesis books.csv --secret-file secret --base-port {given.port + 1}"
+    init = f"init c --genesis books.csv --secret-file secret --base-port {given.port + 2}"
     init += " --ledgers 1 --provers 0 --relays 0 --auditors 0"
     subprocess.run([ROOTBOOK, *init.split()], check=True, stdout=subprocess.DEVNULL)
     next(iter(start(stack, [ROOTBOOK, "up", "c"]).stdout or []))

@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rootbook_client::folder::ClusterFolder;
@@ -23,8 +23,8 @@ use crate::cutting::{
     Cut, Cutter, Limited, PERIOD, Room, Settings, Skip, Skips, Stop, Summary, Unrelated,
 };
 use crate::shared::{Ended, Shared};
-use crate::start::{Start, how_to_start, last_cut};
-use crate::topic::Topic;
+use crate::start::{Source, Start, made_anew, rewritten};
+use crate::topic::{Brokers, Finding, Layout, Topic, feed, survey};
 
 /// How often a batch that breaks a limit is sent again, to see whether it has been approved.
 const APPROVAL_PERIOD: Duration = Duration::from_secs(1);
@@ -68,8 +68,19 @@ impl Connector {
     /// It waits out any outage of the ledger or the brokers, and ends only if somebody must act.
     pub async fn run(self, mut tell: impl FnMut(Decided)) -> Result<Infallible> {
         let exchange = Exchange::waiting(self.cluster.clone())?;
+        let was_read = match position(&exchange).await.note {
+            LastNote::Saved(saved) => {
+                Cut::decode(saved.note.as_bytes()).is_some_and(|cut| cut.topic == self.topic.name)
+            }
+            _ => false,
+        };
+        let brokers = Arc::new(Brokers::open(&self.topic, was_read).await?);
+        brokers.refuse_compaction().await?;
         loop {
-            let Err(ended) = self.run_from_last_cut(&exchange, &mut tell).await;
+            let Err(mut ended) = self.run_from_last_cut(&exchange, &brokers, &mut tell).await;
+            if let Ended::Stopped(doubt @ (Stop::Lost(_) | Stop::Rewritten { .. })) = &ended {
+                ended = self.settle(doubt, &exchange, &brokers).await?;
+            }
             match ended {
                 Ended::Afresh(cause) => warn!("reading again from the ledger's offsets: {cause}"),
                 Ended::Failed(error) => return Err(error),
@@ -85,32 +96,40 @@ impl Connector {
     async fn run_from_last_cut(
         &self,
         exchange: &Exchange,
+        brokers: &Arc<Brokers>,
         tell: &mut impl FnMut(Decided),
     ) -> Result<Infallible, Ended> {
-        let reader = self.topic.open().await?;
         let position = position(exchange).await;
-        let last_id = position.last_id.0;
-        if last_cut(&self.topic.name, self.start.as_ref(), &position)?.is_none()
-            && !matches!(exchange.outcome(last_id).await, Outcome::Saved { batch: 0, .. })
-            && !reader.is_empty().await?
+        let layout = brokers.layout()?;
+        let source = self.source(&layout);
+        if source.last_cut(self.start.as_ref(), &position)?.is_none()
+            && !matches!(
+                exchange.outcome(position.last_id.0).await,
+                Outcome::Saved { batch: 0, .. }
+            )
+            && !brokers.is_empty(&layout).await?
         {
             let cause = "the ledger has batches that may have come from this topic, and no offsets";
-            return Err(anyhow!("{cause}. {}", how_to_start(last_id)).into());
+            return Err(anyhow!("{cause}. {}", source.how_to_start(&position)).into());
+        }
+        let cut = self.cut_at(source, &position)?;
+        if !cut.may_be_of(source.id, source.partitions) {
+            return Err(made_anew(source, &position).into());
         }
         let writer = rand::random_range(1..=u32::MAX);
         let settings = Settings {
+            topic_id: source.id,
             writer,
             remembered: self.remembered,
             most_held_batches: self.most_held.div_duration_f64(PERIOD) as u64,
             skipped: self.skipped.clone(),
         };
-        let shared = Arc::new(Shared::new(Cutter::new(settings, self.cut_at(&position)?)));
-        let reading = AbortOnDropHandle::new(tokio::spawn({
-            let shared = shared.clone();
-            async move { reader.feed(&shared).await }
-        }));
+        let shared = Arc::new(Shared::new(Cutter::new(settings, cut)));
+        let reading = feed(brokers.clone(), source.id, shared.clone());
+        let reading = AbortOnDropHandle::new(tokio::spawn(reading));
         let maker = Maker {
             connector: self,
+            source,
             exchange,
             shared: &shared,
             writer,
@@ -124,8 +143,26 @@ impl Connector {
         }
     }
 
-    fn cut_at(&self, position: &Position) -> Result<Cut> {
-        let cut = last_cut(&self.topic.name, self.start.as_ref(), position)?;
+    /// What this connector has read may be older or newer than the ledger's cut. So it stops for a gap
+    /// or another history only if any connector would that starts now.
+    async fn settle(&self, doubt: &Stop, exchange: &Exchange, brokers: &Brokers) -> Result<Ended> {
+        let position = position(exchange).await;
+        let layout = brokers.layout()?;
+        let cut = self.cut_at(self.source(&layout), &position)?;
+        let has_gaps = matches!(doubt, Stop::Lost(_));
+        Ok(match survey(brokers, &layout, &cut, &self.skipped, has_gaps).await? {
+            None => Ended::Afresh(doubt.to_string()),
+            Some(Finding::Lost(losses)) => Stop::Lost(losses).into(),
+            Some(Finding::Rewritten(intact)) => rewritten(&cut, &intact, &position).into(),
+        })
+    }
+
+    fn source(&self, layout: &Layout) -> Source<'_> {
+        Source { name: &self.topic.name, id: layout.id, partitions: layout.leaders.len() }
+    }
+
+    fn cut_at(&self, source: Source, position: &Position) -> Result<Cut> {
+        let cut = source.last_cut(self.start.as_ref(), position)?;
         Ok(cut.unwrap_or_else(|| Cut::start(&self.topic.name, &[])))
     }
 }
@@ -154,6 +191,7 @@ async fn position(exchange: &Exchange) -> Position {
 
 struct Maker<'a> {
     connector: &'a Connector,
+    source: Source<'a>,
     exchange: &'a Exchange,
     shared: &'a Shared,
     writer: u32,
@@ -183,10 +221,10 @@ impl Maker<'_> {
     }
 
     fn adopt(&mut self, position: Position) -> Result<(), Ended> {
-        let cut = self.connector.cut_at(&position)?;
+        let cut = self.connector.cut_at(self.source, &position)?;
         self.position = position;
         let adopted = self.shared.cutter.lock().adopt(cut)?;
-        adopted.map_err(|Unrelated| Ended::Afresh("they are behind this connector's".into()))
+        adopted.map_err(|Unrelated| Ended::Afresh("they do not follow this connector's".into()))
     }
 
     fn noted_id(&self) -> Option<u64> {
@@ -295,10 +333,7 @@ impl Maker<'_> {
             let (cut, note) = self.shared.cutter.lock().cut()?;
             batch.set_note(note);
             let shortfalls = batch.shortfalls();
-            let outcome = match self.backlog_time() {
-                Some(time) => from_the_ledger(self.exchange, batch.close_at(time)).await,
-                None => from_the_ledger(self.exchange, batch.close()).await,
-            };
+            let outcome = from_the_ledger(self.exchange, batch.close()).await;
             if let Outcome::Unknown { cause } = &outcome {
                 warn!("id {id} may or may not be saved, and the ledger will say: {cause}");
                 sleep(PERIOD).await;
@@ -363,14 +398,6 @@ impl Maker<'_> {
             }
         };
         from_the_ledger(self.exchange, learning).await;
-    }
-
-    /// A batch of old events is the books as of their time, which questions about the past go by.
-    fn backlog_time(&self) -> Option<SystemTime> {
-        let time_ms =
-            self.shared.cutter.lock().backlog_ms(self.shared.now().saturating_sub(SILENCE))?;
-        let time = UNIX_EPOCH + Duration::from_millis(time_ms.try_into().ok()?);
-        time.elapsed().is_ok_and(|age| age >= WORTH_TELLING).then_some(time)
     }
 }
 

@@ -6,16 +6,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::event::Event;
 use super::period::PERIOD;
 use super::places::Place;
+use super::trail::Trail;
 
 /// How much later than a record one that was sent before it may reach another partition.
 const SKEW: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint {
     pub offset: u64,
     /// Of the event's id and its time, which tell nothing of any balance.
@@ -64,6 +63,11 @@ impl Record {
         }
     }
 
+    /// With the broker's time in place of its own. The checksums stay, since older notes have them.
+    pub fn stamped(self, time_ms: i64, latest_ms: i64) -> Self {
+        Self { stamped_ms: time_ms, time_ms: time_ms.min(latest_ms), ..self }
+    }
+
     pub(super) fn fingerprint(&self) -> Fingerprint {
         Fingerprint { offset: self.offset, checksum: self.checksum }
     }
@@ -86,6 +90,9 @@ pub(super) struct Queue {
     pub was_at_end: Option<Duration>,
     /// The later of that and the last record's arrival.
     pub was_heard: Option<Duration>,
+    /// Whether a transaction that stays open hides later events.
+    pub is_blocked: bool,
+    pub trail: Trail,
 }
 
 impl Queue {

@@ -19,21 +19,24 @@ mod item;
 mod limited;
 mod merge;
 mod netting;
+mod note;
 mod period;
 mod places;
 mod skips;
 mod stop;
+mod trail;
 mod window;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use rootbook_client::submit::BatchLimits;
 use rootbook_exchange::{Bounds, Flows, Note, Reason, Row, Shortfall};
 
-pub use cut::{Cut, PartitionCut};
+pub use cut::{Cut, PartitionCut, TopicId};
 use draft::Draft;
 pub use event::Event;
 use held::{Held, Holds};
@@ -44,13 +47,14 @@ use netting::Keep;
 pub use period::PERIOD;
 use period::Period;
 pub use places::{Offsets, Place, Places};
-pub use skips::{Skip, Skips};
+pub use skips::{Loss, Skip, Skips};
 pub use stop::Stop;
+pub use trail::{Piece, Trail};
 use window::Window;
 
 /// With [`MOST_REPEAT_RUNS`], this leaves a note room for over a thousand held events.
 pub const MOST_PARTITIONS: usize = 256;
-/// A batch with this many separate runs of repeats is full.
+/// A batch with this many separate runs of repeats or lost offsets is full.
 const MOST_REPEAT_RUNS: usize = 1000;
 /// Held events may wait for each other, so they are all tried together once in this many batches.
 const TRIAL_PERIOD: u64 = 4;
@@ -59,6 +63,7 @@ const QUEUED_WEIGHT: usize = 400_000;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
+    pub topic_id: TopicId,
     pub writer: u32,
     /// An id is known while its event is among this many of a partition's last offsets.
     pub remembered: u64,
@@ -99,6 +104,8 @@ pub struct Cutter {
     /// That of the last saved batch.
     cut: Cut,
     queues: Vec<Queue>,
+    /// For each partition, the offsets that `--skip` says may be missing.
+    excused: Vec<Offsets>,
     window: Window,
     holds: Holds,
     /// Events that the last cut holds, and that `--skip` names.
@@ -119,6 +126,7 @@ impl Cutter {
             settings,
             cut,
             queues: Vec::new(),
+            excused: Vec::new(),
             window: Window::default(),
             holds: Holds::new(),
             skipped_holds: BTreeSet::new(),
@@ -137,46 +145,53 @@ impl Cutter {
         let count = count.max(self.queues.len());
         self.queues.resize_with(count, Queue::default);
         self.cut.partitions.resize_with(count, PartitionCut::default);
+        let Settings { topic_id, skipped, .. } = &self.settings;
+        let new = self.excused.len()..count;
+        self.excused.extend(new.map(|partition| skipped.lost(*topic_id, partition)));
     }
 
     pub fn last_cut(&self) -> &Cut {
         &self.cut
     }
 
-    /// The first offset that is needed of a partition that has the offsets from `first` to before `end`.
-    pub fn begin(&self, partition: usize, first: u64, end: u64) -> Result<u64, Stop> {
+    /// Gives where to start reading a partition that has the offsets from `first` to before `end`.
+    pub fn begin(&mut self, partition: usize, first: u64, end: u64) -> Result<u64, Stop> {
         let cut = &self.cut.partitions[partition];
-        let PartitionCut { to, ref held, .. } = *cut;
-        if end < to {
-            return Err(Stop::Rewritten { partition, to });
+        if end < cut.to {
+            return Err(Stop::Rewritten { partition, to: cut.to });
         }
-        let skipped = self.settings.skipped.lost(partition, cut);
-        let needed = held.runs().iter().cloned().chain(Some(to..u64::MAX));
-        let mut lost = needed.map(|run| run.start..run.end.min(first));
-        if let Some(run) = lost.find(|run| !skipped.covers(run)) {
-            return Err(Stop::Lost { lost: Skip::of_loss(partition, run, cut) });
-        }
-        let remembered = to.saturating_sub(self.settings.remembered.max(1));
-        Ok(held.iter().next().unwrap_or(to).min(remembered).max(first))
-    }
-
-    /// Says where reading a partition starts, which is no later than [`Self::begin`] has asked.
-    pub fn read_from(&mut self, partition: usize, start: u64) {
-        self.queues[partition].read_to = start;
-    }
-
-    /// Takes a partition's next record.
-    pub fn read(&mut self, partition: usize, record: Record) -> Result<(), Stop> {
+        self.excuse(partition, 0..first)?;
+        let remembered = cut.to.saturating_sub(self.settings.remembered);
+        let start = cut.first_needed().min(cut.first_checked()).min(remembered).max(first);
         let queue = &mut self.queues[partition];
-        if record.offset < queue.read_to {
-            return Err(Stop::Rewritten { partition, to: queue.read_to });
-        }
-        queue.read_to = record.offset + 1;
-        queue.push(record);
-        self.absorb(partition)
+        (queue.read_to, queue.trail) = (start, Trail::starting_at(start));
+        Ok(start)
     }
 
-    /// Notes that every record below `position` has been read, and when a fetch began that found no more.
+    /// Fails if a later batch needs any of the `missing` offsets.
+    fn excuse(&self, partition: usize, missing: Range<u64>) -> Result<(), Stop> {
+        let Settings { topic_id, skipped, .. } = &self.settings;
+        let loss = skipped.loss(*topic_id, partition, &self.cut.partitions[partition], &[missing]);
+        loss.map_or(Ok(()), |loss| Err(Stop::Lost(vec![loss])))
+    }
+
+    /// Takes what a partition has next.
+    pub fn read(&mut self, partition: usize, piece: Piece) -> Result<(), Stop> {
+        if let Piece::Missing(offsets) = &piece {
+            self.excuse(partition, offsets.clone())?;
+        }
+        let queue = &mut self.queues[partition];
+        queue.trail.note(&piece);
+        if let Piece::Record(record) = piece {
+            assert!(record.offset >= queue.read_to, "a partition is read in order");
+            queue.read_to = record.offset + 1;
+            queue.push(record);
+            self.absorb(partition)?;
+        }
+        Ok(())
+    }
+
+    /// Notes that every piece below `position` has been read, and when a fetch began that found no more.
     pub fn reach(
         &mut self,
         partition: usize,
@@ -184,13 +199,25 @@ impl Cutter {
         was_at_end: Option<Duration>,
     ) -> Result<(), Stop> {
         let queue = &mut self.queues[partition];
-        if position < queue.read_to {
-            return Err(Stop::Rewritten { partition, to: queue.read_to });
-        }
+        assert!(position >= queue.read_to, "a partition is read in order");
         queue.read_to = position;
         queue.was_at_end = queue.was_at_end.max(was_at_end);
         queue.was_heard = queue.was_heard.max(was_at_end);
-        Ok(())
+        self.check_log(partition)
+    }
+
+    /// While an open transaction hides a partition's events, a credit may be among them.
+    pub fn set_blocked(&mut self, partition: usize, is_blocked: bool) {
+        self.queues[partition].is_blocked = is_blocked;
+    }
+
+    /// Fails if the last cut was made from another log than the one that has been read.
+    fn check_log(&self, partition: usize) -> Result<(), Stop> {
+        let (queue, cut) = (&self.queues[partition], &self.cut.partitions[partition]);
+        match queue.read_to >= cut.to && queue.trail.contradicts(cut) {
+            true => Err(Stop::Rewritten { partition, to: cut.to }),
+            false => Ok(()),
+        }
     }
 
     /// Whether reading the partition should wait. One with no record never does.
@@ -211,16 +238,19 @@ impl Cutter {
     fn absorb(&mut self, partition: usize) -> Result<(), Stop> {
         let cut = &self.cut.partitions[partition];
         while let Some(record) = self.queues[partition].pop_below(cut.to) {
-            if cut.contradicts(&record) {
-                return Err(Stop::Rewritten { partition, to: cut.to });
-            }
+            self.queues[partition].trail.pass(&record);
             let place = Place { partition, offset: record.offset };
-            let Ok(event) = &record.event else { continue };
-            self.window.remember(place, event);
+            if let Ok(event) = &record.event {
+                self.window.remember(place, event);
+            }
             if !cut.held.contains(place.offset) {
                 continue;
             } else if self.settings.skipped.name(partition, &record) {
                 self.skipped_holds.insert(place);
+            } else if let Err(cause) = &record.event {
+                // The connector that held it read events by other rules.
+                let event = Skip::of_event(partition, &record);
+                return Err(Stop::BadEvent { event, cause: cause.clone() });
             } else {
                 self.holds.extend(Held::new(record, None).map(|held| (place, held)));
             }
@@ -261,6 +291,9 @@ impl Cutter {
             }
             sent.into_iter().flat_map(Event::rows).for_each(&mut send);
             let record = self.queues[place.partition].pop_below(u64::MAX).expect("it is the next");
+            // Among lost offsets, each record begins another run of them in the note.
+            self.draft.repeat_runs +=
+                usize::from(self.excused[place.partition].contains(place.offset));
             self.draft.push(Item { place, record, source: Source::Queue, fate });
         }
         Ok(Room::Left)
@@ -334,28 +367,17 @@ impl Cutter {
         self.draft.find_row(row as usize).map(Item::skip)
     }
 
-    /// The time of the batch's newest event, if one that came before `since` still waits or is unread.
-    /// Only our own stopwatch says so, since a producer's clock may be far behind.
-    pub fn backlog_ms(&self, since: Duration) -> Option<i64> {
-        let is_behind = |queue: &Queue| {
-            queue.front().is_some_and(|it| it.arrived < since) || queue.was_at_end < Some(since)
-        };
-        self.draft.reached_ms.filter(|_| self.queues.iter().any(is_behind))
-    }
-
     /// The cut of the closed batch.
     pub fn cut(&self) -> Result<(Cut, Note), Stop> {
         let mut partitions = Vec::with_capacity(self.queues.len());
         for (partition, (queue, last)) in self.queues.iter().zip(&self.cut.partitions).enumerate() {
-            let mut cut = PartitionCut {
-                from: last.to,
-                to: queue.taken_to(),
-                last: last.last,
-                ..Default::default()
-            };
+            self.check_log(partition)?;
+            let (from, to) = (last.to, queue.taken_to());
+            let epoch = queue.trail.epoch_before(to).or(last.epoch.filter(|_| from == to));
+            let mut cut = PartitionCut { from, to, last: last.last, epoch, ..Default::default() };
             assert!(cut.from <= cut.to, "a batch closes only once the last cut is reached");
-            for run in self.settings.skipped.lost(partition, last).runs() {
-                let mut rest = run.start.max(cut.from)..run.end.min(cut.to);
+            for run in self.excused[partition].runs().iter().filter(|run| run.end > from) {
+                let mut rest = run.start.max(from)..run.end.min(to);
                 for offset in self.draft.taken(partition) {
                     if rest.contains(&offset) {
                         cut.left_out.insert(rest.start..offset);
@@ -385,18 +407,18 @@ impl Cutter {
         for (partition, (cut, last)) in partitions.iter_mut().zip(&self.cut.partitions).enumerate()
         {
             // By the last cut, and not by the holds, so that an event that was not found is not dropped.
-            let lost = self.settings.skipped.lost(partition, last);
             for offset in last.held.iter().filter(|&offset| !cut.released.contains(offset)) {
                 let place = Place { partition, offset };
                 if self.holds.contains_key(&place) {
                     cut.held.insert_one(offset);
-                } else if !self.skipped_holds.contains(&place) && !lost.contains(offset) {
-                    let lost = Skip::of_loss(partition, offset..offset + 1, last);
-                    return Err(Stop::Lost { lost });
+                } else if !self.skipped_holds.contains(&place) {
+                    self.excuse(partition, offset..offset + 1)?;
                 }
             }
         }
-        let cut = Cut { topic: self.cut.topic.clone(), writer: self.settings.writer, partitions };
+        let Settings { topic_id, writer, .. } = self.settings;
+        let cut =
+            Cut { topic: self.cut.topic.clone(), topic_id: Some(topic_id), writer, partitions };
         match Note::new(cut.encode()) {
             Ok(note) => Ok((cut, note)),
             Err(_too_long) => {
@@ -508,8 +530,12 @@ impl Cutter {
                 (Source::Holds(_), _) => drop(self.holds.remove(&place)),
             }
         }
+        let had_all = room == Room::Left && !self.queues.iter().any(|queue| queue.is_blocked);
         for held in self.holds.values_mut().filter(|held| held.waits_for.is_some()) {
-            held.batches += u64::from(room == Room::Left);
+            held.batches += u64::from(had_all);
+        }
+        for (queue, cut) in self.queues.iter_mut().zip(&cut.partitions) {
+            queue.trail.passed = cut.last;
         }
         self.untried_batches += 1;
         self.period = self.period.next();
@@ -530,7 +556,10 @@ impl Cutter {
         let goes_back = |(partition, last): (usize, &PartitionCut)| {
             cut.partitions.get(partition).map_or(0, |it| it.to) < last.to
         };
-        if cut.held().any(was_passed) || self.cut.partitions.iter().enumerate().any(goes_back) {
+        if cut.topic_id.is_some_and(|id| id != self.settings.topic_id)
+            || cut.held().any(was_passed)
+            || self.cut.partitions.iter().enumerate().any(goes_back)
+        {
             return Ok(Err(Unrelated));
         }
         self.holds.retain(|place, held| {
@@ -538,7 +567,8 @@ impl Cutter {
             held.waits_for = None;
             cut.partitions.get(place.partition).is_some_and(|it| it.held.contains(place.offset))
         });
-        self.go_on_from(cut).map(Ok)
+        self.go_on_from(cut)?;
+        (0..self.queues.len()).try_for_each(|partition| self.check_log(partition)).map(Ok)
     }
 
     fn go_on_from(&mut self, cut: Cut) -> Result<(), Stop> {

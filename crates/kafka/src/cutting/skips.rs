@@ -1,13 +1,14 @@
 //! What the operator has said to leave out.
 //!
 //! The flag may outlive its topic, whose offsets then name other events. So each place comes with the
-//! checksum that its stop printed, and counts only where that fits.
+//! checksum that its stop printed, and counts only where that fits: of the record, or for lost offsets
+//! of the topic's id.
 
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use super::cut::PartitionCut;
+use super::cut::{PartitionCut, TopicId};
 use super::merge::Record;
 use super::places::{Offsets, Place, parse_run};
 
@@ -25,19 +26,17 @@ impl Skip {
         Self { partition, offsets, checksum: record.contents_checksum }
     }
 
-    /// It holds only until the partition's cut moves on from `last`.
-    pub(super) fn of_loss(partition: usize, offsets: Range<u64>, last: &PartitionCut) -> Self {
-        Self { partition, offsets, checksum: checksum_of(last) }
-    }
-
     pub fn place(&self) -> Place {
         Place { partition: self.partition, offset: self.offsets.start }
     }
 }
 
-fn checksum_of(cut: &PartitionCut) -> u32 {
-    let last = cut.last.map_or(0, |last| last.checksum);
-    crc32fast::hash(&[&cut.to.to_le_bytes()[..], &last.to_le_bytes()].concat())
+/// Offsets that a partition lacks, and that may have had events which are in no batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Loss {
+    /// From the first to the last. The records that are left between them are still taken.
+    pub skip: Skip,
+    pub count: u64,
 }
 
 impl fmt::Display for Skip {
@@ -59,15 +58,43 @@ impl Skips {
         self.0.contains(&Skip::of_event(partition, record))
     }
 
-    /// The offsets that may be missing from a partition whose cut is `last`.
-    pub(super) fn lost(&self, partition: usize, last: &PartitionCut) -> Offsets {
+    /// The offsets that may be missing from a partition.
+    pub(super) fn lost(&self, topic: TopicId, partition: usize) -> Offsets {
         let mut lost = Offsets::default();
         for skip in &self.0 {
-            if skip.partition == partition && skip.checksum == checksum_of(last) {
+            if skip.partition == partition && skip.checksum == crc32fast::hash(&topic) {
                 lost.insert(skip.offsets.clone());
             }
         }
         lost
+    }
+
+    /// What the batches after `cut` need of the `missing` offsets, which are in order, unless all of
+    /// that may be missing.
+    pub fn loss(
+        &self,
+        topic: TopicId,
+        partition: usize,
+        cut: &PartitionCut,
+        missing: &[Range<u64>],
+    ) -> Option<Loss> {
+        let mut lost = Vec::new();
+        for run in missing {
+            let needed = cut.held.runs().iter().cloned().chain(Some(cut.to..u64::MAX));
+            let both = needed.map(|needed| needed.start.max(run.start)..needed.end.min(run.end));
+            lost.extend(both.filter(|run| !run.is_empty()));
+        }
+        let offsets = lost.first()?.start..lost.last()?.end;
+        let excused = self.lost(topic, partition);
+        let skip = Skip { partition, offsets, checksum: crc32fast::hash(&topic) };
+        let count = lost.iter().map(|run| run.end - run.start).sum();
+        (!lost.iter().all(|run| excused.covers(run))).then_some(Loss { skip, count })
+    }
+}
+
+impl FromIterator<Self> for Skips {
+    fn from_iter<All: IntoIterator<Item = Self>>(all: All) -> Self {
+        Self(all.into_iter().flat_map(|Self(skips)| skips).collect())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Why a connector cannot go on, and what to do about it.
 
 use super::places::Place;
-use super::skips::Skip;
+use super::skips::{Loss, Skip};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
@@ -26,24 +26,38 @@ pub enum Stop {
          was founded on the books as of its first offsets"
     )]
     TooManyHeld { place: Place, count: usize },
-    #[error(
-        "partition {} has lost offsets {} to {}, whose events are in no batch. \
-         To go on without them, give `--skip {lost}`, and then reconcile",
-        lost.partition,
-        lost.offsets.start,
-        lost.offsets.end - 1
-    )]
-    Lost { lost: Skip },
-    #[error(
-        "partition {partition} no longer has the events that the ledger took from it, up to offset \
-         {to}: the topic was made anew, or lost its newest records. Reconcile, and say where to go \
-         on with `--after` and `--from`"
-    )]
+    #[error("{}", skipping_losses(.0))]
+    Lost(Vec<Loss>),
+    /// Whether the ledger has taken any of that, only a look at the whole topic tells.
+    #[error("partition {partition} no longer has what was read from it below offset {to}")]
     Rewritten { partition: usize, to: u64 },
+    /// The topic is not the one that the ledger has read. This says how, and gives the way on.
+    #[error("{0}")]
+    OtherLog(String),
 }
 
 fn skipping(event: &Skip) -> String {
     format!(
         "To go on without it, give `--skip {event}`, and send what it should have been under a new id"
+    )
+}
+
+fn skipping_losses(losses: &[Loss]) -> String {
+    let Loss { skip: Skip { partition, offsets, .. }, count } = &losses[0];
+    let part = match *count < offsets.end - offsets.start {
+        true => format!("{count} of the "),
+        false => String::new(),
+    };
+    let others = match losses.len() - 1 {
+        0 => String::new(),
+        1 => " So has another partition.".into(),
+        others => format!(" So have {others} other partitions."),
+    };
+    format!(
+        "partition {partition} has lost {part}offsets {} to {}, whose events are in no batch.{others} \
+         To go on without them, give `--skip {}`, and then reconcile",
+        offsets.start,
+        offsets.end - 1,
+        Vec::from_iter(losses.iter().map(|loss| loss.skip.to_string())).join(",")
     )
 }

@@ -19,19 +19,6 @@ fn a_backlog_is_cut_in_the_order_of_its_times_and_so_is_never_rejected() {
     assert_eq!((world.applied().len(), world.ledger.rejections), (90, 0));
 }
 
-/// On a busy topic some event always waits, and a producer's slow clock then dated every batch.
-#[test]
-fn only_a_batch_that_leaves_old_arrivals_behind_is_dated_by_its_events() {
-    let events = partition((0..3).map(|n| (n, event(&n.to_string(), &[]))));
-    let mut world = World::new(0, vec![events], 2);
-    let mut it = world.start().unwrap();
-    world.read(&mut it, 0, u64::MAX).unwrap();
-    world.take(&mut it).unwrap();
-    let read_at = world.now;
-    world.read(&mut it, 0, u64::MAX).unwrap();
-    assert_eq!([read_at, world.now].map(|since| it.cutter.backlog_ms(since)), [None, Some(1)]);
-}
-
 #[test]
 fn a_debit_that_is_never_covered_holds_up_no_other_until_it_stops_the_connector() {
     let events = [("in", 10), ("small", -3), ("wrong", -1000), ("later", -4)];
@@ -99,4 +86,16 @@ fn a_long_chain_behind_one_missing_credit_holds_up_no_other_event_and_its_head_i
     let stop = (0..60).find_map(|_| world.batch(&mut it).err()).unwrap().to_string();
     assert!(stop.starts_with("partition 1, offset 0: "), "{stop}");
     assert_eq!(world.applied(), ["deposit", "e19", "own"]);
+}
+
+/// A crashed producer's transaction hid a committed credit for as long as `--hold-for`.
+#[test]
+fn a_debit_is_not_blamed_while_an_open_transaction_may_hide_its_credit() {
+    let debit = partition([(0, event("debit", &[("kim", -1)]))]);
+    let mut world = World::new(0, vec![debit, vec![]], 100);
+    let mut it = world.start().unwrap();
+    it.cutter.set_blocked(1, true);
+    (0..60).for_each(|_| world.batch(&mut it).unwrap());
+    it.cutter.set_blocked(1, false);
+    assert!((0..60).any(|_| world.batch(&mut it).is_err()));
 }

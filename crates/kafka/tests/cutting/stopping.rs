@@ -1,6 +1,8 @@
 //! Bad events, repeated ids and topics that have changed.
 
-use rootbook_kafka::cutting::{Cutter, Settings, Skips, Stop};
+use std::time::Duration;
+
+use rootbook_kafka::cutting::{Cutter, Piece, Record, Settings, Skips, Stop};
 
 use crate::events::{event, partition};
 use crate::world::{World, advised, run_until_stopped};
@@ -100,4 +102,68 @@ fn a_topic_that_has_lost_or_replaced_events_stops_it() {
     world.ends = vec![5];
     let mut it = world.start().unwrap();
     assert_eq!(world.batch(&mut it), Err(Stop::Rewritten { partition: 0, to: 3 }));
+}
+
+/// Only a record at that offset was compared with the cut's last.
+#[test]
+fn a_marker_in_place_of_the_last_event_stops_it() {
+    let events = partition((0..4).map(|n| (0, event(&n.to_string(), &[]))));
+    let mut world = World::new(0, vec![events], 100);
+    world.ends = vec![3];
+    let mut it = world.start().unwrap();
+    world.batch(&mut it).unwrap();
+    (world.topic[0][2], world.ends) = (None, vec![4]);
+    let mut it = world.start().unwrap();
+    assert_eq!(world.batch(&mut it), Err(Stop::Rewritten { partition: 0, to: 3 }));
+    // The reader has ended, and the maker of batches has not heard of it yet.
+    assert!(it.cutter.cut().is_err());
+}
+
+/// The events at the offsets of the last cut's markers were passed over.
+#[test]
+fn another_leaders_records_behind_the_last_event_stop_it_and_its_standby() {
+    let world = World::new(0, vec![], 100);
+    let read = |cut, second_epoch| {
+        let mut cutter = Cutter::new(world.settings.clone(), cut);
+        cutter.add_partitions(1);
+        cutter.begin(0, 0, 2).unwrap();
+        cutter.read(0, Piece::Epoch { from: 0, epoch: Some(4) }).unwrap();
+        cutter.read(0, Piece::Epoch { from: 1, epoch: Some(second_epoch) }).unwrap();
+        cutter.reach(0, 2, None).map(|()| cutter)
+    };
+    let start = || world.ledger.last_cut();
+    let (cut, _) = read(start(), 4).unwrap().cut().unwrap();
+    let rewritten = Stop::Rewritten { partition: 0, to: 2 };
+    assert!(read(cut.clone(), 4).is_ok());
+    assert_eq!(read(cut.clone(), 5).err(), Some(rewritten.clone()));
+    assert_eq!(read(start(), 5).unwrap().adopt(cut).err(), Some(rewritten));
+}
+
+#[test]
+fn any_number_of_gaps_that_are_skipped_fit_the_notes_and_no_other_gap_is_passed() {
+    const END: u64 = 40_000;
+    let mut world = World::new(0, vec![vec![]], 100_000);
+    let mut cut = world.ledger.last_cut();
+    cut.partitions.resize_with(1, Default::default);
+    let gaps = Vec::from_iter((0..END).step_by(2).map(|offset| offset..offset + 1));
+    let loss = Skips::default().loss(world.settings.topic_id, 0, &cut.partitions[0], &gaps);
+    let stop = Stop::Lost(vec![loss.unwrap()]).to_string();
+    assert!(stop.contains("lost 20000 of the offsets 0 to 39998"), "{stop}");
+    assert!(world.start().unwrap().cutter.read(0, Piece::Missing(0..1)).is_err());
+
+    world.settings.skipped = advised(&stop);
+    let mut it = world.start().unwrap();
+    for gap in gaps {
+        let text = event(&gap.end.to_string(), &[]);
+        let record = Record::new(gap.end, 0, 0, Duration::ZERO, text.as_bytes());
+        it.cutter.read(0, Piece::Missing(gap)).unwrap();
+        it.cutter.read(0, Piece::Record(record)).unwrap();
+    }
+    it.cutter.reach(0, END, Some(Duration::ZERO)).unwrap();
+    for _ in 0..50 {
+        world.take(&mut it).unwrap();
+        world.submit(&mut it).unwrap();
+    }
+    assert_eq!(world.applied().len() as u64, END / 2);
+    assert!(it.cutter.read(0, Piece::Missing(END..END + 1)).is_err());
 }

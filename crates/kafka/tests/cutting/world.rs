@@ -5,7 +5,9 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rootbook_exchange::Bounds;
-use rootbook_kafka::cutting::{Cut, Cutter, Event, Limited, Record, Room, Settings, Skips, Stop};
+use rootbook_kafka::cutting::{
+    Cut, Cutter, Event, Limited, Piece, Record, Room, Settings, Skips, Stop,
+};
 
 use crate::events::Partition;
 use crate::ledger::{Answer, Change, Ledger, TRACE, change};
@@ -41,7 +43,13 @@ impl World {
             ends: Vec::from_iter(topic.iter().map(|it| it.len() as u64)),
             topic,
             ledger: Ledger::default(),
-            settings: Settings { writer: 1, remembered: 1000, most_held_batches: 50, skipped },
+            settings: Settings {
+                topic_id: [1; 16],
+                writer: 1,
+                remembered: 1000,
+                most_held_batches: 50,
+                skipped,
+            },
             most_rows,
             now: Duration::ZERO,
             waited: Vec::new(),
@@ -54,7 +62,6 @@ impl World {
         let mut positions = Vec::new();
         for (partition, &end) in self.ends.iter().enumerate() {
             positions.push(cutter.begin(partition, 0, end)?);
-            cutter.read_from(partition, positions[partition]);
         }
         let after = self.ledger.notes.len();
         Ok(Connector { cutter, positions, after, sent: vec![], room: Room::Left, closed: None })
@@ -67,7 +74,7 @@ impl World {
         for offset in from..to {
             if let Some((time_ms, text)) = &self.topic[partition][offset as usize] {
                 let record = Record::new(offset, *time_ms, i64::MAX, self.now, text.as_bytes());
-                it.cutter.read(partition, record)?;
+                it.cutter.read(partition, Piece::Record(record))?;
             }
         }
         it.positions[partition] = to;

@@ -48,12 +48,15 @@ pub struct Kafka {
     /// Start afresh behind this id, which must be the last saved. It is ignored once that is done
     #[arg(long, value_name = "M")]
     after: Option<BatchId>,
-    /// Each partition's first offset that the books as of --after lack, as in 0:17,1:0 [default: 0]
+    /// Every partition's first offset that the books as of --after lack, as in 0:17,1:0
     #[arg(long, value_name = "OFFSETS", requires = "after", value_parser = parse_offsets)]
     from: Option<Box<[u64]>>,
+    /// Whether to keep the debits that were held back before --from, or drop them since the books have them
+    #[arg(long, value_name = "WHAT", requires = "from", value_parser = ["keep", "drop"])]
+    held: Option<String>,
     /// Leave out these events, each as its stop named it, as in 0:17@9f04c2e1,2:100-199@5b1d03aa
     #[arg(long, value_name = "EVENTS")]
-    skip: Option<Skips>,
+    skip: Vec<Skips>,
     /// Drop an event whose id is among any partition's last N offsets. Each takes about 70 bytes
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     remember: u64,
@@ -82,12 +85,12 @@ impl Kafka {
         if let Some(first) = self.remake {
             return on_few_threads(remake(&self.cluster.open()?, &topic, first, output));
         }
-        let offsets = self.from.unwrap_or_default().into();
+        let (offsets, keeps_held) = (self.from.map(Vec::from), self.held.map(|it| it == "keep"));
         let connector = Connector {
             cluster: self.cluster.open()?.into(),
             topic,
-            start: self.after.map(|after| Start { after: after.0, offsets }),
-            skipped: self.skip.unwrap_or_default(),
+            start: self.after.map(|after| Start { after: after.0, offsets, keeps_held }),
+            skipped: self.skip.into_iter().collect(),
             remembered: self.remember,
             most_held: self.hold_for,
         };

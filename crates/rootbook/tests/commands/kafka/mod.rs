@@ -1,14 +1,16 @@
 //! A topic's events reach the ledger once each and whole, whatever is killed.
 
 mod broker;
+mod logs;
+mod released;
 mod security;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
+use krafka::Record;
 use krafka::admin::NewTopic;
-use krafka::{Kafka, Record};
 use rootbook_exchange::{Exchange, LastNote};
 use rootbook_kafka::Cut;
 use rootbook_protocol::BatchId;
@@ -17,7 +19,7 @@ use serde_json::{Value, json};
 
 use self::broker::{Broker, TOPIC};
 use crate::limits::set_limits;
-use crate::shell::{BOOKS, Running, Shell, eventually, send};
+use crate::shell::{BOOKS, Running, Shell, eventually};
 
 const ALONE: &str = "--ledgers 1 --provers 0 --relays 0 --auditors 0";
 
@@ -194,21 +196,6 @@ fn two_connectors_apply_each_event_once_through_kills_pauses_and_failovers() {
         }
         connectors
     });
-}
-
-#[test]
-fn no_batch_closes_while_the_broker_is_silent_and_all_come_after() {
-    let broker = Broker::real(2);
-    let shell = Shell::with_cluster(ALONE);
-    let _up = shell.up();
-    let running = shell.start_with_errors(&connector(&broker, ""));
-    broker.send(0, &event("1", &[("kim", 1)]));
-    expect_balances(&shell, &[("kim", 1)]);
-    send(broker.process(), Signal::STOP);
-    await_words(&running, "no batch closes until partition");
-    send(broker.process(), Signal::CONT);
-    broker.send(1, &event("2", &[("kim", 1)]));
-    expect_balances(&shell, &[("kim", 2)]);
 }
 
 #[test]
@@ -395,47 +382,6 @@ fn it_guesses_no_offsets_and_takes_no_topic_that_could_lose_events() {
 }
 
 #[test]
-fn aborted_events_are_left_out_through_moved_leaders_and_new_partitions() {
-    let broker = Broker::mock(3);
-    let shell = Shell::with_cluster(ALONE);
-    let _up = shell.up();
-    let mock = broker.control();
-    let in_transactions = async {
-        let producer = broker.kafka.producer().build_transactional("engine").await.unwrap();
-        for (id, commits) in [("aborted", false), ("in", true), ("in", false), ("aborted", true)] {
-            producer.begin().unwrap();
-            let change = if commits { 1 } else { 100 } * if id == "in" { 1 } else { -1 };
-            let record = Record::new(TOPIC, event(id, &[("kim", change)])).partition(1);
-            let _where_it_went = producer.send(record).await.unwrap();
-            if commits { producer.commit().await } else { producer.abort().await }.unwrap();
-        }
-    };
-    under_trades(&shell, &broker, || {
-        let running = shell.start(&connector(&broker, ""));
-        await_batches(&shell, 1);
-        broker.runtime.block_on(in_transactions);
-        for node in 0..3 {
-            (0..3).for_each(|partition| assert!(mock.set_leader(TOPIC, partition, (node + 1) % 3)));
-            mock.crash(node);
-            await_batches(&shell, 2);
-            mock.restart(node);
-        }
-        mock.add_partitions(TOPIC, 4);
-        eventually("the new partition is read", || {
-            Cut::decode(&last_note(&shell, &broker)).unwrap().partitions.len() == 4
-        });
-        broker.send(0, &event("before the new partition", &[("lee", 1)]));
-        let producer = broker.runtime.block_on(async {
-            Kafka::builder(&broker.address).connect().await?.producer().build().await
-        });
-        let record = Record::new(TOPIC, event("in it", &[("lee", -1)])).partition(3);
-        let _where_it_went = broker.runtime.block_on(producer.unwrap().send(record)).unwrap();
-        running
-    });
-}
-
-/// Tansu skips the rest of a producer's batch if it is asked for an offset within that.
-#[test]
 fn a_new_connector_and_a_remade_batch_may_start_within_a_producers_batch() {
     let broker = Broker::real(1);
     let shell = Shell::with_cluster(ALONE);
@@ -480,43 +426,4 @@ fn after_every_disk_is_lost_the_topic_gives_the_unstored_batches_and_no_event_ap
         broker.send(2, &event("late", &[("kim", 1)]));
         running
     });
-}
-
-#[test]
-fn a_topic_that_has_lost_unread_events_or_was_made_anew_stops_it() {
-    let broker = Broker::mock(1);
-    let shell = Shell::with_cluster(ALONE);
-    let _up = shell.up();
-    let mock = broker.control();
-    let line = |flags: &str| connector(&broker, flags);
-    let deposit = |n: i64| broker.send(0, &event(&n.to_string(), &[("kim", n)]));
-    let running = shell.start(&line(""));
-    deposit(1);
-    expect_balances(&shell, &[("kim", 1)]);
-    drop(running);
-    [10, 100, 1000].into_iter().for_each(deposit);
-    mock.with_state(|state| {
-        state.topics.get_mut(TOPIC).unwrap().partitions[0].log_start_offset = 3
-    });
-    let lost =
-        expect_stop(&shell, &line(""), &["lost offsets 1 to 2", "--skip 0:1-2"], &[("kim", 1)]);
-    let running = shell.start_with_errors(&line(&format!("--skip {lost}")));
-    expect_balances(&shell, &[("kim", 1001)]);
-
-    running.signal(Signal::STOP);
-    assert!(mock.delete_topic(TOPIC) && mock.create_topic(TOPIC, 1));
-    let producer = broker.runtime.block_on(async {
-        Kafka::builder(&broker.address).connect().await?.producer().build().await
-    });
-    let producer = producer.unwrap();
-    for n in 0..6 {
-        let record = Record::new(TOPIC, event(&format!("new-{n}"), &[("lee", 1)]));
-        let _where_it_went = broker.runtime.block_on(producer.send(record)).unwrap();
-    }
-    running.signal(Signal::CONT);
-    await_words(&running, "partition 0 no longer has the events");
-    assert_eq!(running.wait(), Some(1));
-    let id = shell.run("status -c c --json").json(0)["id"].clone();
-    let _running = shell.start(&line(&format!("--after {id}")));
-    expect_balances(&shell, &[("kim", 1001), ("lee", 6)]);
 }

@@ -1,0 +1,25 @@
+//! The way to the brokers. It joins no consumer group, since the ledger has the offsets.
+//!
+//! It sends its own fetches over the library's connections. A library's consumer hides which offsets
+//! an answer covers, and when it reached a partition's end. See `journal/kafka-reader.md`.
+
+mod account;
+mod brokers;
+mod calls;
+mod feed;
+mod layout;
+mod remake;
+mod survey;
+
+pub(crate) use brokers::Brokers;
+pub(crate) use feed::feed;
+pub(crate) use layout::Layout;
+pub use remake::Remaker;
+pub(crate) use survey::{Finding, survey};
+
+#[derive(Clone)]
+pub struct Topic {
+    /// `HOST:PORT`, with commas between.
+    pub brokers: String,
+    pub name: String,
+}

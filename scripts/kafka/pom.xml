@@ -1,0 +1,20 @@
+<!-- The jars that `scripts/kafka-broker` runs. Kafka's own leave out the logger. -->
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>rootbook</groupId>
+  <artifactId>kafka-for-tests</artifactId>
+  <version>1</version>
+  <packaging>pom</packaging>
+  <dependencies>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <version>4.4.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <version>1.7.36</version>
+    </dependency>
+  </dependencies>
+</project>
