@@ -361,11 +361,14 @@ impl Maker<'_> {
                     return Ok(Some(id));
                 }
                 Outcome::Rejected(Reason::Overdraft { .. }) => cutter.overdrawn(&shortfalls.take()),
+                Outcome::Rejected(reason) if reason.row().is_some() => match cutter.blame() {
+                    Some(event) => {
+                        return Err(Stop::BadEvent { event, cause: reason.to_string() }.into());
+                    }
+                    None => (room, *closes_at) = (Room::Full, Instant::now()),
+                },
                 Outcome::Rejected(reason) if !is_about_another_writer(&reason) => {
-                    return Err(match reason.row().and_then(|row| cutter.event_with(row)) {
-                        Some(event) => Stop::BadEvent { event, cause: reason.to_string() }.into(),
-                        None => anyhow!("id {id} was rejected: {reason}. It had {cut}").into(),
-                    });
+                    return Err(anyhow!("id {id} was rejected: {reason}. It had {cut}").into());
                 }
                 Outcome::Rejected(_) | Outcome::Unknown { .. } => return Ok(None),
             }

@@ -48,13 +48,4 @@ impl Draft {
             move |item: &&Item| item.place.partition == partition && item.source == Source::Queue;
         self.items.iter().filter(is_taken).map(|item| item.place.offset)
     }
-
-    /// The item that has a row of the last attempt.
-    pub fn find_row(&self, row: usize) -> Option<&Item> {
-        let mut end = 0;
-        self.items.iter().find(|item| {
-            end += item.sent().map_or(0, Event::row_count);
-            row < end
-        })
-    }
 }

@@ -116,8 +116,8 @@ pub struct Cutter {
     untried_batches: u64,
     /// Whether any event has come since then.
     has_news: bool,
-    /// A held event that breaks a limit. Its credit is saved, and the next batch has nothing else.
-    goes_alone: Option<Place>,
+    /// Held events that may be at fault. Their credits are saved, and the next batch has nothing else.
+    go_alone: BTreeSet<Place>,
 }
 
 impl Cutter {
@@ -134,7 +134,7 @@ impl Cutter {
             period: Period::default(),
             untried_batches: 0,
             has_news: true,
-            goes_alone: None,
+            go_alone: BTreeSet::new(),
         };
         cutter.add_partitions(cutter.cut.partitions.len());
         cutter
@@ -266,7 +266,7 @@ impl Cutter {
         if self.queues.iter().zip(&self.cut.partitions).any(|(queue, cut)| queue.read_to < cut.to) {
             return Ok(Room::Left);
         }
-        if self.goes_alone.is_some() {
+        if !self.go_alone.is_empty() {
             return Ok(Room::Full);
         }
         let held_rows: usize = self.holds.values().map(|held| held.event().row_count()).sum();
@@ -330,8 +330,8 @@ impl Cutter {
         // A batch that is narrowed keeps the first, which may need the credit of a later one.
         due.sort_by_key(|(_, held)| held.tries);
         let on_trial = self.holds.iter().filter(|(_, held)| is_trial && held.waits_for.is_some());
-        let alone = self.goes_alone.take();
-        let may_go = |(place, _): &(&Place, _)| alone.is_none_or(|alone| alone == **place);
+        let alone = mem::take(&mut self.go_alone);
+        let may_go = |(place, _): &(&Place, _)| alone.is_empty() || alone.contains(place);
         for (&place, held) in due.into_iter().chain(on_trial).filter(may_go) {
             if self.draft.rows + held.event().row_count() <= most_rows {
                 held.event().rows().for_each(&mut send);
@@ -360,11 +360,6 @@ impl Cutter {
             self.give_back(self.draft.items.len() / 2);
         }
         fits.then_some(sum)
-    }
-
-    /// The event that has one of those rows.
-    pub fn event_with(&self, row: u32) -> Option<Skip> {
-        self.draft.find_row(row as usize).map(Item::skip)
     }
 
     /// The cut of the closed batch.
@@ -480,7 +475,7 @@ impl Cutter {
             Some(at) if is_first(at) => at + 1,
             // It would be last in every batch.
             Some(at) if items[at].source != Source::Queue => {
-                self.goes_alone = Some(items[at].place);
+                self.go_alone = [items[at].place].into();
                 items[at].fate = Fate::Held(None);
                 return Limited::Narrowed;
             }
@@ -492,6 +487,26 @@ impl Cutter {
         }
         self.give_back(kept);
         Limited::Narrowed
+    }
+
+    /// Halves a closed batch that the ledger has rejected for one of its rows. Gives the event at fault
+    /// once that was sent alone, since the row that a rejection names may be a sound event's.
+    pub fn blame(&mut self) -> Option<Skip> {
+        let items = &self.draft.items;
+        let sent = Vec::from_iter((0..items.len()).filter(|&at| items[at].sent().is_some()));
+        if let [only] = sent[..] {
+            return Some(items[only].skip());
+        }
+        let queued = sent.partition_point(|&at| items[at].source == Source::Queue);
+        let kept = if (1..sent.len()).contains(&queued) {
+            // Held events come last, so on a busy topic they would be left out of every batch.
+            self.go_alone = sent[queued..].iter().map(|&at| items[at].place).collect();
+            queued
+        } else {
+            sent.len() / 2
+        };
+        self.give_back(sent[kept]);
+        None
     }
 
     /// Takes all but the first `kept` items out of the closed batch.
@@ -547,7 +562,7 @@ impl Cutter {
     pub fn adopt(&mut self, cut: Cut) -> Result<Result<(), Unrelated>, Stop> {
         self.give_back(0);
         self.draft = Draft::default();
-        self.goes_alone = None;
+        self.go_alone.clear();
         let earlier = |partition| self.cut.partitions.get(partition);
         let was_passed = |place: Place| {
             earlier(place.partition)

@@ -12,6 +12,8 @@ pub const UNIT: u128 = 10u128.pow(18);
 /// Each event credits an account named after it in this asset, so the books show how often it applied.
 pub const TRACE: &str = "TRACE";
 
+pub const LARGEST: i128 = 1_000_000_000;
+
 pub type Entry = (String, String);
 pub type Change = (Entry, i128);
 
@@ -38,6 +40,7 @@ pub struct Ledger {
 pub enum Answer {
     Saved,
     Overdraft(Vec<Shortfall>),
+    Overflow,
     Limited(Reason),
     Taken,
 }
@@ -84,6 +87,9 @@ impl Ledger {
                 shortfalls.clear();
             }
             return Answer::Overdraft(shortfalls);
+        }
+        if books.values().any(|balance| *balance > LARGEST) {
+            return Answer::Overflow;
         }
         let owed = |books: &BTreeMap<Entry, i128>| -> i128 {
             books.iter().filter(|((_, asset), _)| asset == "BTC").map(|(_, it)| it).sum()

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rootbook_kafka::cutting::{Cutter, Piece, Record, Settings, Skips, Stop};
 
 use crate::events::{event, partition};
+use crate::ledger::LARGEST;
 use crate::world::{World, advised, run_until_stopped};
 
 #[test]
@@ -26,6 +27,33 @@ fn a_bad_event_stops_it_once_all_before_it_are_saved_and_can_be_skipped() {
         assert_eq!(world.applied(), ["after", "before"]);
         world.check_remaking();
     }
+}
+
+/// A rejection names the balance's first credit, whose event was blamed.
+#[test]
+fn only_the_event_that_overflows_is_blamed_wherever_it_is_in_a_batch() {
+    for wrong in 1..9 {
+        let amount = |n| if n == wrong { LARGEST } else { 1 };
+        let events = (0..9).map(|n| (0, event(&n.to_string(), &[("kim", amount(n))])));
+        let mut world = World::new(0, vec![partition(events)], 100);
+        let stop = run_until_stopped(&mut world);
+        assert!(stop.starts_with(&format!("partition 0, offset {wrong}: overflow")), "{stop}");
+        assert_eq!(world.applied().len(), wrong);
+    }
+}
+
+#[test]
+fn a_held_event_that_overflows_is_blamed_though_others_keep_coming() {
+    let early = partition([(0, event("early", &[("kim", -1), ("lee", LARGEST)]))]);
+    let others = (0..99).map(|n| (1, event(&n.to_string(), &[("kim", 1), ("lee", 1)])));
+    let mut world = World::new(0, vec![early, partition(others)], 100);
+    let mut it = world.start().unwrap();
+    let stop = (0..9).find_map(|batch| {
+        world.ends[1] = 4 * batch;
+        world.batch(&mut it).err()
+    });
+    assert!(stop.unwrap().to_string().starts_with("partition 0, offset 0: overflow"));
+    assert_eq!(world.applied().len(), 4);
 }
 
 /// The flag stayed on the command line while the topic was made anew, and an event was dropped.

@@ -116,6 +116,11 @@ impl World {
                 return Ok(true);
             }
             Answer::Overdraft(shortfalls) => it.cutter.overdrawn(&shortfalls),
+            Answer::Overflow => {
+                if let Some(event) = it.cutter.blame() {
+                    return Err(Stop::BadEvent { event, cause: "overflow".into() });
+                }
+            }
             Answer::Limited(reason) => {
                 if let Limited::Awaits { .. } = it.cutter.limited(reason) {
                     let rows = Vec::from_iter(it.cutter.rows().map(change));

@@ -223,17 +223,17 @@ fn each_stop_names_its_event_and_a_way_on_that_works() {
         &[("kim", 1), ("lee", 1)],
     );
     let largest = event("5", &[("lee", 7)]).replace('7', "340282366920938463463");
-    broker.send(0, &largest);
-    let words = ["partition 0, offset 0: overflow", "--skip 0:0"];
+    broker.send_together(0, &[event("sound", &[("lee", 1)]), largest]);
+    let words = ["partition 0, offset 1: overflow", "--skip 0:1"];
     let overflow = expect_stop(
         &shell,
         &line(&format!("--skip {uncovered}")),
         &words,
-        &[("kim", 1), ("lee", 1)],
+        &[("kim", 1), ("lee", 2)],
     );
-    let _running = shell.start(&line(&format!("--skip {uncovered},{overflow}")));
+    let _running = shell.start(&line(&format!("--skip {uncovered} --skip {overflow}")));
     broker.send(0, &event("6", &[("kim", 1)]));
-    expect_balances(&shell, &[("kim", 2), ("lee", 1)]);
+    expect_balances(&shell, &[("kim", 2), ("lee", 2)]);
 }
 
 /// It set aside 20 early debits a second, and it blamed the largest debit of an account.
