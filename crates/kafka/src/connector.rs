@@ -342,6 +342,13 @@ impl Maker<'_> {
             if let Outcome::Rejected(reason) = outcome
                 && reason.limited_asset().is_some()
             {
+                // Others may have been set since the batch began, and it is cut by those in force.
+                let cut_by = self.known.limits.clone();
+                self.learn_limits().await;
+                if self.known.limits != cut_by {
+                    batch = refilled(&self.shared.cutter.lock());
+                    continue;
+                }
                 let limited = self.shared.cutter.lock().limited(reason);
                 match limited {
                     // What was taken out is a backlog, on which a batch for each period would never gain.

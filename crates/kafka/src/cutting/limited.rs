@@ -3,43 +3,25 @@
 //! An approval names exact rows under one id. So the batch is narrowed to what any connector would
 //! cut next, and what a person can judge: one event, or those of one period that are too much together.
 
-use rootbook_exchange::{Amount, Asset, Flow, Reason, Sign};
+use rootbook_exchange::{Amount, Asset, Reason, Sign};
 use rootbook_protocol::Total;
 
 use super::event::Event;
 use super::item::{Item, Source};
 use super::period::PERIOD_MS;
 
-/// The first item that breaks the limit by itself. An unlisted asset's is the first to name it.
+/// The first item that takes a total over `most_owed`, which only a rejection tells. Any that breaks
+/// another limit by itself has been set apart before.
 pub(super) fn culprit(items: &[Item], reason: Reason) -> Option<usize> {
-    let asset = reason.limited_asset()?;
+    let Reason::TooMuchOwed { asset, amount, most } = reason else { return None };
     let mut events = items.iter().enumerate().filter_map(|(at, item)| Some((at, item.sent()?)));
-    let found = match reason {
-        Reason::TooMuchIn { most, .. } => {
-            events.find(|(_, it)| sums(it, asset).exceed(Sign::Plus, most))
-        }
-        Reason::TooMuchOut { most, .. } => {
-            events.find(|(_, it)| sums(it, asset).exceed(Sign::Minus, most))
-        }
-        Reason::Unbalanced { .. } => events.find(|(_, event)| {
-            let flow = event.flows.as_ref().map_or(Flow::ZERO, |flows| flows.of(asset));
-            let Sums { credits, debits } = sums(event, asset);
-            match flow.sign() {
-                Sign::Plus => credits != debits.plus(flow.amount().into()),
-                Sign::Minus => debits != credits.plus(flow.amount().into()),
-            }
-        }),
-        Reason::TooMuchOwed { amount, most, .. } => {
-            let all = events.clone().map(|(_, event)| sums(event, asset));
-            let mut owed = all.fold(amount, |owed, it| owed.plus(it.debits).minus(it.credits));
-            events.find(|(_, event)| {
-                let Sums { credits, debits } = sums(event, asset);
-                owed = owed.plus(credits).minus(debits);
-                credits > debits && owed > most.into()
-            })
-        }
-        _ => events.find(|(_, event)| event.rows().any(|row| row.asset == asset)),
-    };
+    let all = events.clone().map(|(_, event)| sums(event, asset));
+    let mut owed = all.fold(amount, |owed, it| owed.plus(it.debits).minus(it.credits));
+    let found = events.find(|(_, event)| {
+        let Sums { credits, debits } = sums(event, asset);
+        owed = owed.plus(credits).minus(debits);
+        credits > debits && owed > most.into()
+    });
     found.map(|(at, _)| at)
 }
 
@@ -54,15 +36,6 @@ pub(super) fn first_period(items: &[Item]) -> usize {
 struct Sums {
     credits: Total,
     debits: Total,
-}
-
-impl Sums {
-    fn exceed(&self, sign: Sign, most: Amount) -> bool {
-        match sign {
-            Sign::Plus => self.credits > self.debits.plus(most.into()),
-            Sign::Minus => self.debits > self.credits.plus(most.into()),
-        }
-    }
 }
 
 fn sums(event: &Event, asset: Asset) -> Sums {

@@ -437,6 +437,7 @@ impl Cutter {
         // Every connector has the first period, and so comes to the same rows from there.
         let period = limited::first_period(items);
         match keep {
+            Keep::Apart(at) => self.set_apart(at),
             _ if period < items.len() => self.give_back(period),
             Keep::First(kept) => self.give_back(kept),
             Keep::Partitions(ends) => self.keep_partitions(&ends),
@@ -467,26 +468,31 @@ impl Cutter {
 
     /// Takes out of the closed batch what need not wait with the events that break a limit.
     pub fn limited(&mut self, reason: Reason) -> Limited {
-        let items = &mut self.draft.items;
-        let count = items.len();
-        let culprit = limited::culprit(items, reason);
-        let is_first = |at: usize| items[..at].iter().all(|item| item.sent().is_none());
-        let kept = match culprit {
-            Some(at) if is_first(at) => at + 1,
-            // It would be last in every batch.
-            Some(at) if items[at].source != Source::Queue => {
-                self.go_alone = [items[at].place].into();
-                items[at].fate = Fate::Held(None);
-                return Limited::Narrowed;
-            }
-            Some(at) => at,
-            None => limited::first_period(items),
-        };
-        if kept == count {
-            return Limited::Awaits { event: culprit.map(|at| items[at].skip()) };
+        let items = &self.draft.items;
+        let sent = Vec::from_iter(items.iter().filter(|item| item.sent().is_some()));
+        if let [only] = sent[..] {
+            return Limited::Awaits { event: Some(only.skip()) };
         }
-        self.give_back(kept);
+        match (limited::culprit(items, reason), limited::first_period(items)) {
+            (Some(at), _) => self.set_apart(at),
+            (None, period) if period < items.len() => self.give_back(period),
+            (None, _) => return Limited::Awaits { event: None },
+        }
         Limited::Narrowed
+    }
+
+    /// Leaves one of several events that are sent to a batch of its own: this one, or the next.
+    fn set_apart(&mut self, at: usize) {
+        let items = &mut self.draft.items;
+        if items[..at].iter().all(|item| item.sent().is_none()) {
+            self.give_back(at + 1);
+        } else if items[at].source == Source::Queue {
+            self.give_back(at);
+        } else {
+            // A held event would be last in every batch.
+            self.go_alone = [items[at].place].into();
+            items[at].fate = Fate::Held(None);
+        }
     }
 
     /// Halves a closed batch that the ledger has rejected for one of its rows. Gives the event at fault

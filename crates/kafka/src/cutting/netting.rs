@@ -18,12 +18,14 @@ const START: Total = Total { high: 1 << 64, low: 0 };
 
 /// What to keep of a batch.
 pub(super) enum Keep {
+    /// This item breaks a limit by itself, so an approval of it must pass no other.
+    Apart(usize),
     First(usize),
     /// Of these partitions only, the items before an index.
     Partitions(BTreeMap<usize, usize>),
 }
 
-/// `None` unless the items would pass the limits only by netting.
+/// `None` unless the items would pass the limits only by netting, or under another event's approval.
 pub(super) fn find(items: &[Item], limits: &BatchLimits) -> Option<Keep> {
     if limits.is_empty() {
         return None;
@@ -31,12 +33,16 @@ pub(super) fn find(items: &[Item], limits: &BatchLimits) -> Option<Keep> {
     let mut walks = BTreeMap::new();
     let mut by_partition = BTreeMap::<Asset, BTreeMap<usize, Walk>>::new();
     let mut steps = Vec::new();
+    let has_several = items.iter().filter_map(Item::sent).nth(1).is_some();
     for (at, item) in items.iter().enumerate() {
         let Some(event) = item.sent() else { continue };
         find_steps(event, &mut steps);
-        for (asset, step) in &steps {
-            // The ledger rejects a batch with an asset that is not listed.
-            let new = Walk::new(limits.of(asset)?);
+        if has_several && steps.iter().any(|(asset, step)| step.breaks(*asset, limits)) {
+            return Some(Keep::Apart(at));
+        }
+        for (asset, step) in steps.iter().filter(|(_, step)| step.moves()) {
+            let Some(limits) = limits.of(asset) else { continue };
+            let new = Walk::new(limits);
             walks.entry(*asset).or_insert(new).take(at, item, step);
             if item.source == Source::Queue {
                 let own = by_partition.entry(*asset).or_default().entry(item.place.partition);
@@ -98,6 +104,29 @@ struct Step {
     flow: Total,
 }
 
+impl Step {
+    fn moves(&self) -> bool {
+        self.change != Total::default() || self.flow != Total::default()
+    }
+
+    /// Whatever the total was before.
+    fn breaks(&self, asset: Asset, limits: &BatchLimits) -> bool {
+        let Some(limits) = limits.of(&asset) else { return true };
+        let after = START.plus(self.change);
+        limits.balanced && self.change != self.flow
+            || is_too_far(limits, START, after)
+            || limits.most_owed.is_some_and(|most| after > START.plus(most.into()))
+    }
+}
+
+fn is_too_far(limits: &AssetLimits, from: Total, to: Total) -> bool {
+    let (most, distance) = match to < from {
+        true => (limits.most_out, from.minus(to)),
+        false => (limits.most_in, to.minus(from)),
+    };
+    most.is_some_and(|most| distance > most.into())
+}
+
 fn find_steps(event: &Event, steps: &mut Vec<(Asset, Step)>) {
     steps.clear();
     let changes = event.rows().map(|row| (row.asset, Flow::new(row.sign, Amount(row.amount))));
@@ -113,7 +142,6 @@ fn find_steps(event: &Event, steps: &mut Vec<(Asset, Step)>) {
         }
         asset == kept_asset
     });
-    steps.retain(|(_, step)| step.change != Total::default() || step.flow != Total::default());
 }
 
 fn signed(flow: Flow) -> Total {
@@ -144,8 +172,6 @@ struct Point {
 struct Walk<'a> {
     limits: &'a AssetLimits,
     total: Total,
-    /// What the flows would make it.
-    stated: Total,
     lowest: Point,
     highest: Point,
     falls_at_the_peaks_time: bool,
@@ -161,7 +187,6 @@ impl<'a> Walk<'a> {
         Self {
             limits,
             total: START,
-            stated: START,
             lowest: start,
             highest: start,
             falls_at_the_peaks_time: false,
@@ -174,7 +199,6 @@ impl<'a> Walk<'a> {
     fn take(&mut self, at: usize, item: &Item, step: &Step) {
         let before = self.total;
         self.total = before.plus(step.change);
-        self.stated = self.stated.plus(step.flow);
         let here = Point { total: self.total, after: at + 1, stamped_ms: item.record.stamped_ms };
         if self.total <= self.lowest.total {
             self.lowest = here;
@@ -193,26 +217,14 @@ impl<'a> Walk<'a> {
                 *largest = Some((size, Run { first: from.after, last: at }));
             }
         }
-        let first = if self.limits.balanced && step.change != step.flow {
-            Some(at)
-        } else {
-            let mut extremes = [self.lowest, self.highest].into_iter();
-            extremes.find(|point| self.is_too_far_from(point.total)).map(|point| point.after)
-        };
-        self.breach = self.breach.or(first.map(|first| Run { first, last: at }));
-    }
-
-    fn is_too_far_from(&self, earlier: Total) -> bool {
-        let (most, distance) = match self.total < earlier {
-            true => (self.limits.most_out, earlier.minus(self.total)),
-            false => (self.limits.most_in, self.total.minus(earlier)),
-        };
-        most.is_some_and(|most| distance > most.into())
+        let mut extremes = [self.lowest, self.highest].into_iter();
+        let first = extremes.find(|point| is_too_far(self.limits, point.total, self.total));
+        self.breach = self.breach.or(first.map(|point| Run { first: point.after, last: at }));
     }
 
     /// Whether the whole batch breaks a limit, and so hides nothing.
     fn is_rejected(&self) -> bool {
-        self.is_too_far_from(START) || self.limits.balanced && self.total != self.stated
+        is_too_far(self.limits, START, self.total)
     }
 
     fn may_hide_a_peak(&self) -> bool {

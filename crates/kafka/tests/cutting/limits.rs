@@ -1,6 +1,6 @@
 //! Batches that break a limit, and backlogs that could hide one.
 
-use rootbook_client::submit::AssetLimits;
+use rootbook_client::submit::{AssetLimits, BatchLimits};
 use rootbook_exchange::Amount;
 
 use crate::events::{Partition, event, partition};
@@ -215,4 +215,36 @@ fn a_held_event_that_breaks_a_limit_goes_alone_once_its_credit_is_saved() {
     assert_eq!(world.waited, [["early"]]);
     assert_eq!(world.applied(), ["0", "1", "2", "early"]);
     world.check_remaking();
+}
+
+/// The offset at which the first batch of these events ends, under a `most_in` of 10 for BTC and ETH.
+fn first_batch_end(events: &[&str]) -> u64 {
+    let events = (0..).zip(events).map(|(n, it)| (0, format!(r#"{{"id": "{n}", {it}}}"#)));
+    let mut world = World::new(0, vec![partition(events)], 100);
+    let mut it = world.start().unwrap();
+    world.read(&mut it, 0, u64::MAX).unwrap();
+    world.take(&mut it).unwrap();
+    it.cutter.close(100, |_| {});
+    let most_in = AssetLimits { most_in: Some(Amount(10 * UNIT)), ..AssetLimits::default() };
+    let listed = ["BTC", "ETH"].map(|asset| (asset.parse().unwrap(), most_in));
+    while it.cutter.undo_netting(&BatchLimits { listed: listed.into(), others: None }) {}
+    it.cutter.cut().unwrap().0.partitions[0].to
+}
+
+/// Two sound deposits broke a limit together, and their approval passed a third in the wrong unit.
+#[test]
+fn an_event_that_breaks_a_limit_or_names_an_unlisted_asset_shares_no_batch() {
+    let row = |asset, change| {
+        format!(r#"{{"account": "kim", "asset": "{asset}", "change": "{change}"}}"#)
+    };
+    let sound = &format!(r#""rows": [{}]"#, row("BTC", 6));
+    for odd in [
+        &format!(r#""rows": [{}]"#, row("ETH", 11)),
+        &format!(r#""rows": [{}, {}]"#, row("BTX", 1), row("BTX", -1)),
+        r#""rows": [], "flows": {"EUR": "5"}"#,
+    ] {
+        assert_eq!(first_batch_end(&[sound, sound, odd, sound]), 2, "{odd}");
+        assert_eq!(first_batch_end(&[odd, sound, sound]), 1, "{odd}");
+    }
+    assert_eq!(first_batch_end(&[sound, sound, sound]), 3);
 }
