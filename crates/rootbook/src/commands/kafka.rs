@@ -15,6 +15,7 @@ use rootbook_kafka::{Connector, Cut, Decided, Places, Skip, Skips, Start, Topic}
 use rootbook_node::stop_signal;
 use rootbook_protocol::{BatchId, BatchNumber};
 use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 use tracing::Level;
 
 use super::ClusterFlag;
@@ -116,11 +117,14 @@ impl Kafka {
     }
 }
 
-/// Writes the rows of a batch that breaks a limit, for the approver.
+/// Writes the rows of a batch that breaks a limit, for the approver. Another connector may cut other
+/// rows under that id, so the file is named by its bytes, and what somebody has read never changes.
 fn ways_on(cluster: &Path, id: u64, reason: Reason, event: Option<Skip>, rows: &Rows) -> String {
     let write = || {
         let lines = rows.read()?.into_iter().map(|row| format!("{}\n", in_json(row)));
-        write_batch(&cluster.join("exchange"), "awaiting-approval", &String::from_iter(lines))
+        let text = String::from_iter(lines);
+        let name = format!("awaiting-approval-{id}-{}", hex::encode(&Sha256::digest(&text)[..16]));
+        write_batch(&cluster.join("exchange"), &name, &text)
     };
     let approving = match write() {
         Ok(file) => {

@@ -68,8 +68,15 @@ fn expect_stop(shell: &Shell, line: &str, words: &[&str], balances: &[(&str, i64
     error.split("`--skip ").nth(1).and_then(|rest| rest.split('`').next()).unwrap_or("").to_owned()
 }
 
-fn await_words(running: &Running, words: &str) {
-    assert!((0..200).any(|_| running.next_line().contains(words)), "it never said {words}");
+/// Gives the line that has them.
+fn await_words(running: &Running, words: &str) -> String {
+    let line = (0..200).map(|_| running.next_line()).find(|line| line.contains(words));
+    line.unwrap_or_else(|| panic!("it never said {words}"))
+}
+
+/// What a message quotes last that begins with `start`.
+fn advised(message: &str, start: &str) -> String {
+    message.split('`').rfind(|quoted| quoted.starts_with(start)).unwrap().to_owned()
 }
 
 /// Gives the names of the files.
@@ -278,9 +285,6 @@ fn an_event_that_breaks_a_limit_waits_alone_through_a_restart_until_it_is_approv
     );
     assert_eq!(shell.run("status -c c --json").json(0)["root"], root_with(&shell, &[("kim", 5)]));
 
-    let advised = |reason: &str, start| {
-        reason.split('`').rfind(|it: &&str| it.starts_with(start)).unwrap().to_owned()
-    };
     let approving = advised(reason, "rootbook approve ").replace("rootbook ", "");
     shell.run(&approving).succeeds();
     let second = rejection(&running);
@@ -288,6 +292,28 @@ fn an_event_that_breaks_a_limit_waits_alone_through_a_restart_until_it_is_approv
     let _running =
         shell.start(&connector(&broker, &advised(second["reason"].as_str().unwrap(), "--skip")));
     expect_balances(&shell, &[("kim", 5), ("lee", 620), ("max", 1)]);
+}
+
+/// The next connector cut more rows under the same id, and wrote them over the file that was read.
+#[test]
+fn the_printed_command_approves_the_rows_that_its_file_had_then() {
+    let broker = Broker::real(1);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    set_limits(&shell, "X,500,500");
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let ask = |accounts: &[&str]| {
+        let record = |id: &&str| Record::new(TOPIC, event(id, &[(id, 300)])).timestamp(now_ms);
+        broker.send_records(accounts.iter().map(record));
+        let running = shell.start_with_errors(&connector(&broker, ""));
+        let command = advised(&await_words(&running, "rootbook approve"), "rootbook approve ");
+        let file = command.split(' ').find(|word| word.ends_with(".jsonl")).unwrap().to_owned();
+        (shell.read(&file), file)
+    };
+    let (first_rows, first_file) = ask(&["kim", "lee"]);
+    let (second_rows, _) = ask(&["max"]);
+    assert!(second_rows.contains("max") && !first_rows.contains("max"));
+    assert_eq!(shell.read(&first_file), first_rows);
 }
 
 /// Each event needs a batch. With one for each period, they would take longer than a test waits.
@@ -321,11 +347,10 @@ fn later_withdrawals_in_a_backlog_do_not_hide_a_deposit_that_is_over_its_limit()
         broker.send_record(record.partition(n as i32 % 2).timestamp(first_ms + 5000 * n));
     }
     let running = shell.start_with_errors(&connector(&broker, ""));
-    await_words(&running, r#"the batch adds "5000" X"#);
+    let asked = await_words(&running, r#"the batch adds "5000" X"#);
     let status = shell.run("status -c c --json").json(0);
     assert_eq!(status["root"], root_with(&shell, &[]));
-    let id = status["id"].as_u64().unwrap() + 1;
-    shell.run(&format!("approve -c c c/exchange/awaiting-approval.jsonl --id {id}")).succeeds();
+    shell.run(&advised(&asked, "rootbook approve ").replace("rootbook ", "")).succeeds();
     expect_balances(&shell, &[("kim", 200)]);
 }
 
@@ -343,12 +368,11 @@ fn one_fast_clock_does_not_let_a_backlog_hide_a_deposit() {
         broker.send_record(record.partition(0).timestamp(first_ms + ms));
     }
     let running = shell.start_with_errors(&connector(&broker, ""));
-    await_words(&running, r#"the batch adds "5000" X"#);
+    let asked = await_words(&running, r#"the batch adds "5000" X"#);
     drop(running);
     let status = shell.run("status -c c --json").json(0);
     assert_eq!(status["root"], root_with(&shell, &[("kim", 1)]));
-    let id = status["id"].as_u64().unwrap() + 1;
-    shell.run(&format!("approve -c c c/exchange/awaiting-approval.jsonl --id {id}")).succeeds();
+    shell.run(&advised(&asked, "rootbook approve ").replace("rootbook ", "")).succeeds();
     let _running = shell.start(&connector(&broker, ""));
     expect_balances(&shell, &[("kim", 201)]);
 }
