@@ -7,9 +7,9 @@ use super::{Columns, Wanted, json_lines};
 use crate::Cause;
 
 /// Hands over the row that `text` is, and gives its kind.
-pub fn read_json_row(text: &str, take: impl FnOnce(Row)) -> Result<Kind, Cause> {
+pub fn read_json_row(text: &str, columns: &Columns, take: impl FnOnce(Row)) -> Result<Kind, Cause> {
     let mut read = Kind::Changes;
-    json_lines::row(1, text, None, &Columns::default(), Wanted::Amounts, |kind, raw| {
+    json_lines::row(1, text, None, columns, Wanted::Amounts, |kind, raw| {
         read = kind;
         raw.check(kind, Notation::Fixed).map(take)
     })?;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use rootbook_books::{read_json_flows, read_json_row};
+use rootbook_books::{Columns, read_json_flows, read_json_row};
 use rootbook_exchange::{Asset, Flows, Kind, Row, Sign};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -46,27 +46,41 @@ struct Fields<'a> {
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
-impl Event {
-    /// The error says what is wrong with it.
-    pub fn parse(value: &[u8]) -> Result<Self, String> {
+impl<'a> Fields<'a> {
+    fn parse(value: &'a [u8]) -> Result<(EventId, Self), String> {
         let text = str::from_utf8(value).map_err(|_| "it is not UTF-8 text")?;
         let text = text.trim_start_matches('\u{feff}').trim_start();
         if !text.starts_with('{') {
             return Err("it is not a JSON object".into());
         }
-        let Fields { id, rows, flows } =
-            serde_json::from_str(text).map_err(|error| match error.is_data() {
-                true => "it must have `id` once, and `rows` once, as a list".to_owned(),
-                false => format!("it is not JSON: {error}"),
-            })?;
-        let id = id.and_then(|id| serde_json::from_str(id.get()).ok());
+        let fields: Self = serde_json::from_str(text).map_err(|error| match error.is_data() {
+            true => "it must have `id` once, and `rows` once, as a list".to_owned(),
+            false => format!("it is not JSON: {error}"),
+        })?;
+        let id = fields.id.and_then(|id| serde_json::from_str(id.get()).ok());
         let Text(id) = id
             .filter(|Text(id)| !id.is_empty())
             .ok_or("its `id` must be a string that is not empty")?;
+        let id = EventId(*Sha256::digest(id.as_bytes()).first_chunk().expect("a digest is longer"));
+        Ok((id, fields))
+    }
+}
+
+impl EventId {
+    /// Even if the event's rows are refused.
+    pub(super) fn of(value: &[u8]) -> Option<Self> {
+        Fields::parse(value).ok().map(|(id, _)| id)
+    }
+}
+
+impl Event {
+    /// The error says what is wrong with it.
+    pub fn parse(value: &[u8], columns: &Columns) -> Result<Self, String> {
+        let (id, Fields { rows, flows, .. }) = Fields::parse(value)?;
         let rows = rows.ok_or("it has no `rows`")?;
         let flows = flows.map(|it| read_json_flows(it.get())).transpose();
         let mut event = Self {
-            id: EventId(*Sha256::digest(id.as_bytes()).first_chunk().expect("a digest is longer")),
+            id,
             checksum: 0,
             flows: flows.map_err(|cause| format!("its flows: {cause}"))?,
             accounts: String::with_capacity(16 * rows.len()),
@@ -74,7 +88,7 @@ impl Event {
         };
         let mut checksum = crc32fast::Hasher::new();
         for (number, row) in (1..).zip(rows) {
-            let kind = read_json_row(row.get(), |row| event.push(row, &mut checksum));
+            let kind = read_json_row(row.get(), columns, |row| event.push(row, &mut checksum));
             if kind.map_err(|cause| format!("row {number}: {cause}"))? != Kind::Changes {
                 return Err(format!("row {number}: an event's rows have `change`, not `balance`"));
             }
@@ -114,12 +128,16 @@ mod tests {
 
     const ROW: &str = r#"{"account": "kim", "asset": "BTC", "change": "-1.5"}"#;
 
+    fn parse(text: &str) -> Result<Event, String> {
+        Event::parse(text.as_bytes(), &Columns::default())
+    }
+
     #[test]
     fn the_way_an_event_is_written_changes_neither_its_id_nor_its_rows() {
-        let plain = Event::parse(format!(r#"{{"id":"é","rows":[{ROW}]}}"#).as_bytes()).unwrap();
+        let plain = parse(&format!(r#"{{"id":"é","rows":[{ROW}]}}"#)).unwrap();
         let untidy = "\u{feff} {\"at\": 5, \"rows\": [\n{\"change\": \"-1.50\",\r\n\"asset\": \"btc\", \
                       \"account\": \"\\u006bim\"}], \"id\": \"\\u00e9\"}\n";
-        let untidy = Event::parse(untidy.as_bytes()).unwrap();
+        let untidy = parse(untidy).unwrap();
         assert_eq!((untidy.id, untidy.checksum), (plain.id, plain.checksum));
         assert!(untidy.rows().eq(plain.rows()));
     }
@@ -144,7 +162,7 @@ mod tests {
             (with_row(&ROW.replace("-1.5", "1,5")), "with a decimal point, and no mark"),
             (with_row(&ROW.replace("change\": \"-", "balance\": \"")), "not `balance`"),
         ] {
-            let said = Event::parse(text.as_bytes()).unwrap_err();
+            let said = parse(&text).unwrap_err();
             assert!(said.contains(cause) && !said.contains("kim"), "{text}: {said}");
             assert!(!said.contains("--"), "the connector takes no flag for that: {said}");
         }

@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::event::Event;
+use rootbook_books::Columns;
+
+use super::event::{Event, EventId};
 use super::period::PERIOD;
 use super::places::Place;
 use super::trail::Trail;
@@ -34,23 +36,34 @@ pub struct Record {
     pub(super) was_seen_to_come: bool,
     /// Or what is wrong with it.
     pub event: Result<Event, String>,
-    checksum: u32,
+    /// Its fingerprint's, with its id and without. Which events are refused depends on the release and
+    /// on `--columns`, and 0.4.0 left out the id of one that it refused.
+    pub(super) checksums: [u32; 2],
     /// Of its time and all of its bytes. No note has it.
     pub(super) contents_checksum: u32,
 }
 
 impl Record {
     /// `latest_ms` is the latest that it can have been sent. A time beyond that would starve its partition.
-    pub fn new(offset: u64, time_ms: i64, latest_ms: i64, arrived: Duration, value: &[u8]) -> Self {
-        let event = Event::parse(value);
-        let id = event.as_ref().map_or([0; 16], |event| event.id.0);
-        let mut checksum = crc32fast::Hasher::new();
-        checksum.update(&id);
-        checksum.update(&time_ms.to_le_bytes());
-        let mut contents = checksum.clone();
+    pub fn new(
+        offset: u64,
+        time_ms: i64,
+        latest_ms: i64,
+        arrived: Duration,
+        (value, columns): (&[u8], &Columns),
+    ) -> Self {
+        let event = Event::parse(value, columns);
+        let checksum = |id: Option<EventId>| {
+            let mut checksum = crc32fast::Hasher::new();
+            checksum.update(&id.map_or([0; 16], |id| id.0));
+            checksum.update(&time_ms.to_le_bytes());
+            checksum
+        };
+        let id = event.as_ref().ok().map(|event| event.id);
+        let mut contents = checksum(id);
         contents.update(value);
-        let checksum = checksum.finalize();
         let contents_checksum = contents.finalize();
+        let checksums = [id.or_else(|| EventId::of(value)), None].map(|id| checksum(id).finalize());
         Self {
             offset,
             stamped_ms: time_ms,
@@ -58,7 +71,7 @@ impl Record {
             arrived,
             was_seen_to_come: false,
             event,
-            checksum,
+            checksums,
             contents_checksum,
         }
     }
@@ -69,7 +82,7 @@ impl Record {
     }
 
     pub(super) fn fingerprint(&self) -> Fingerprint {
-        Fingerprint { offset: self.offset, checksum: self.checksum }
+        Fingerprint { offset: self.offset, checksum: self.checksums[0] }
     }
 
     /// An event with no rows takes room too.

@@ -556,7 +556,7 @@ impl Cutter {
             held.batches += u64::from(had_all);
         }
         for (queue, cut) in self.queues.iter_mut().zip(&cut.partitions) {
-            queue.trail.passed = cut.last;
+            queue.trail.pass_up_to(cut);
         }
         self.untried_batches += 1;
         self.period = self.period.next();

@@ -35,8 +35,8 @@ pub struct Trail {
     unseen: Offsets,
     /// Where each begins.
     epochs: Vec<(u64, Option<i32>)>,
-    /// The last record below the cut.
-    pub(super) passed: Option<Fingerprint>,
+    /// The offset of the last record below the cut, and the checksums that a note may have for it.
+    passed: Option<(u64, [u32; 2])>,
 }
 
 impl Trail {
@@ -60,7 +60,12 @@ impl Trail {
 
     /// Takes each record below the cut, in order.
     pub fn pass(&mut self, record: &Record) {
-        self.passed = Some(record.fingerprint());
+        self.passed = Some((record.offset, record.checksums));
+    }
+
+    /// Of a cut that was made from this very log.
+    pub(super) fn pass_up_to(&mut self, cut: &PartitionCut) {
+        self.passed = cut.last.map(|last| (last.offset, [last.checksum; 2]));
     }
 
     /// That of the last offset below `end`, up to which the log has been read.
@@ -73,8 +78,10 @@ impl Trail {
     /// same up to there. The fingerprint is for the cuts of 0.4.0, and for brokers that were rolled back.
     pub fn contradicts(&self, cut: &PartitionCut) -> bool {
         let is_other = |last: Fingerprint| match self.unseen.contains(last.offset) {
-            true => self.passed.is_some_and(|passed| passed.offset > last.offset),
-            false => self.passed != Some(last),
+            true => self.passed.is_some_and(|(offset, _)| offset > last.offset),
+            false => !self.passed.is_some_and(|(offset, checksums)| {
+                offset == last.offset && checksums.contains(&last.checksum)
+            }),
         };
         cut.last.is_some_and(is_other)
             || cut.epoch.zip(self.epoch_before(cut.to)).is_some_and(|(noted, seen)| noted != seen)

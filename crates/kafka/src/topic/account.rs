@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use krafka::__private::protocol::{
     FetchPartitionResponse, RecordBatch, RecordBatchHeader, TimestampType,
 };
+use rootbook_books::Columns;
 
 use crate::cutting::{Piece, Record};
 
@@ -29,8 +30,9 @@ pub(super) struct Stored<'a> {
 }
 
 impl Stored<'_> {
-    pub fn parse(&self, latest_ms: i64, arrived: Duration) -> Record {
-        let record = Record::new(self.offset, self.own_ms, latest_ms, arrived, self.value);
+    pub fn parse(&self, columns: &Columns, latest_ms: i64, arrived: Duration) -> Record {
+        let record =
+            Record::new(self.offset, self.own_ms, latest_ms, arrived, (self.value, columns));
         match self.appended_ms {
             Some(time_ms) => record.stamped(time_ms, latest_ms),
             None => record,

@@ -16,6 +16,7 @@ use krafka::admin::{ConfigResource, DescribeConfigsOptions};
 use krafka::auth::AuthConfig;
 use krafka::error::{ErrorCode, KrafkaError};
 use parking_lot::Mutex;
+use rootbook_books::Columns;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
@@ -35,6 +36,7 @@ const UNKNOWN_FOR: Duration = Duration::from_secs(2);
 const TELLING_PERIOD: Duration = Duration::from_secs(60);
 
 pub(crate) struct Brokers {
+    pub columns: Columns,
     watched: Arc<Watched>,
     _watching: AbortOnDropHandle<()>,
 }
@@ -140,7 +142,7 @@ impl Brokers {
         };
         let watched = Arc::new(Watched { calls, layout: Mutex::new(Arc::new(layout)), troubles });
         let watching = AbortOnDropHandle::new(tokio::spawn(watched.clone().watch(seeds)));
-        Ok(Self { watched, _watching: watching })
+        Ok(Self { columns: topic.columns.clone(), watched, _watching: watching })
     }
 
     pub fn layout(&self) -> Result<Arc<Layout>> {

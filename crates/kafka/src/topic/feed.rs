@@ -201,12 +201,13 @@ impl Feed<'_> {
         let (stable, high) = (answer.last_stable_offset, answer.high_watermark);
         let latest =
             (SystemTime::now() + MOST_AHEAD).duration_since(UNIX_EPOCH).unwrap_or_default();
-        let arrived = self.shared.now();
+        let (latest_ms, arrived) = (latest.as_millis() as i64, self.shared.now());
+        let columns = &self.brokers.columns;
         let progress = &mut self.partitions[partition];
         let before = progress.cursor.offset;
         let mut pieces = Vec::new();
         account(answer, &mut progress.cursor, |piece| {
-            pieces.push(piece.map(|stored| stored.parse(latest.as_millis() as i64, arrived)));
+            pieces.push(piece.map(|stored| stored.parse(columns, latest_ms, arrived)));
         })?;
         let position = progress.cursor.offset;
         if position > before {

@@ -11,6 +11,8 @@ mod layout;
 mod remake;
 mod survey;
 
+use rootbook_books::Columns;
+
 pub(crate) use brokers::Brokers;
 pub(crate) use feed::feed;
 pub(crate) use layout::Layout;
@@ -22,4 +24,6 @@ pub struct Topic {
     /// `HOST:PORT`, with commas between.
     pub brokers: String,
     pub name: String,
+    /// Which keys of its events' rows are read.
+    pub columns: Columns,
 }

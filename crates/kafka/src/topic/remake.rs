@@ -44,7 +44,7 @@ impl Remaker {
                 trail.note(&piece);
                 match piece {
                     Piece::Record(stored) if stored.offset < cut.to => {
-                        let record = stored.parse(i64::MAX, Duration::ZERO);
+                        let record = stored.parse(&brokers.columns, i64::MAX, Duration::ZERO);
                         trail.pass(&record);
                         let place = Place { partition, offset: record.offset };
                         match record.event {

@@ -99,7 +99,7 @@ async fn intact_to(
     let mut trail = Trail::starting_at(start);
     let follow = |piece: Piece<Stored>| match piece {
         Piece::Record(stored) if stored.offset < cut.to => {
-            trail.pass(&stored.parse(i64::MAX, Duration::ZERO));
+            trail.pass(&stored.parse(&brokers.columns, i64::MAX, Duration::ZERO));
         }
         piece => trail.note(&piece),
     };

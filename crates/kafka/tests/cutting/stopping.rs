@@ -132,6 +132,20 @@ fn a_topic_that_has_lost_or_replaced_events_stops_it() {
     assert_eq!(world.batch(&mut it), Err(Stop::Rewritten { partition: 0, to: 3 }));
 }
 
+#[test]
+fn an_event_that_is_read_by_other_rules_than_before_is_not_taken_for_another() {
+    let spare = event("1", &[]).replace(r#""asset""#, r#""user_id":"7","asset""#);
+    let mut world = World::new(0, vec![partition([(0, spare), (0, event("2", &[]))])], 100);
+    world.columns = "change=change".parse().unwrap();
+    for end in 1..=2 {
+        world.ends = vec![end];
+        let mut it = world.start().unwrap();
+        world.batch(&mut it).unwrap();
+        world.columns = Default::default();
+    }
+    assert_eq!(world.applied(), ["1", "2"]);
+}
+
 /// Only a record at that offset was compared with the cut's last.
 #[test]
 fn a_marker_in_place_of_the_last_event_stops_it() {
@@ -183,7 +197,7 @@ fn any_number_of_gaps_that_are_skipped_fit_the_notes_and_no_other_gap_is_passed(
     let mut it = world.start().unwrap();
     for gap in gaps {
         let text = event(&gap.end.to_string(), &[]);
-        let record = Record::new(gap.end, 0, 0, Duration::ZERO, text.as_bytes());
+        let record = Record::new(gap.end, 0, 0, Duration::ZERO, (text.as_bytes(), &world.columns));
         it.cutter.read(0, Piece::Missing(gap)).unwrap();
         it.cutter.read(0, Piece::Record(record)).unwrap();
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rootbook_books::Columns;
 use rootbook_exchange::Bounds;
 use rootbook_kafka::cutting::{
     Cut, Cutter, Event, Limited, Piece, Record, Room, Settings, Skips, Stop,
@@ -29,6 +30,7 @@ pub struct World {
     pub ends: Vec<u64>,
     pub ledger: Ledger,
     pub settings: Settings,
+    pub columns: Columns,
     pub most_rows: usize,
     pub now: Duration,
     /// The events of each batch that has waited for an approval, which it got at once.
@@ -50,6 +52,7 @@ impl World {
                 most_held_batches: 50,
                 skipped,
             },
+            columns: Columns::default(),
             most_rows,
             now: Duration::ZERO,
             waited: Vec::new(),
@@ -73,7 +76,13 @@ impl World {
         let to = self.ends[partition].min(from.saturating_add(most));
         for offset in from..to {
             if let Some((time_ms, text)) = &self.topic[partition][offset as usize] {
-                let record = Record::new(offset, *time_ms, i64::MAX, self.now, text.as_bytes());
+                let record = Record::new(
+                    offset,
+                    *time_ms,
+                    i64::MAX,
+                    self.now,
+                    (text.as_bytes(), &self.columns),
+                );
                 it.cutter.read(partition, Piece::Record(record))?;
             }
         }
@@ -169,7 +178,12 @@ impl World {
             for (cut, partition) in Cut::decode(note).unwrap().partitions.iter().zip(&self.topic) {
                 for offset in (cut.first_included()..cut.to).filter(|&it| cut.includes(it)) {
                     if let Some((_, text)) = &partition[offset as usize] {
-                        remade.extend(Event::parse(text.as_bytes()).unwrap().rows().map(change));
+                        remade.extend(
+                            Event::parse(text.as_bytes(), &self.columns)
+                                .unwrap()
+                                .rows()
+                                .map(change),
+                        );
                     }
                 }
             }

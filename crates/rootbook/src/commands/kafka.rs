@@ -18,9 +18,9 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tracing::Level;
 
-use super::ClusterFlag;
 use super::submit::Verdict;
 use super::threads::on_few_threads;
+use super::{ClusterFlag, ColumnsFlag};
 use crate::output::{Output, note_at, note_exchange_warnings};
 
 #[derive(Args)]
@@ -46,6 +46,8 @@ pub struct Kafka {
     /// The topic, all of whose partitions are read
     #[arg(long, value_name = "NAME")]
     topic: String,
+    #[command(flatten)]
+    columns: ColumnsFlag,
     /// Start afresh behind this id, which must be the last saved. It is ignored once that is done
     #[arg(long, value_name = "M")]
     after: Option<BatchId>,
@@ -82,7 +84,7 @@ fn parse_duration(text: &str) -> Result<Duration> {
 impl Kafka {
     pub fn run(self, output: Output) -> Result<ExitCode> {
         note_exchange_warnings();
-        let topic = Topic { brokers: self.brokers, name: self.topic };
+        let topic = Topic { brokers: self.brokers, name: self.topic, columns: self.columns.get() };
         if let Some(first) = self.remake {
             return on_few_threads(remake(&self.cluster.open()?, &topic, first, output));
         }

@@ -238,8 +238,10 @@ fn each_stop_names_its_event_and_a_way_on_that_works() {
         &words,
         &[("kim", 1), ("lee", 2)],
     );
-    let _running = shell.start(&line(&format!("--skip {uncovered} --skip {overflow}")));
-    broker.send(0, &event("6", &[("kim", 1)]));
+    let skips = format!("--skip {uncovered} --skip {overflow}");
+    broker.send(0, &event("6", &[("kim", 1)]).replace(r#""asset""#, r#""user_id":"7","asset""#));
+    expect_stop(&shell, &line(&skips), &["offset 2", "--columns"], &[("kim", 1), ("lee", 2)]);
+    let _running = shell.start(&line(&format!("{skips} --columns change=change")));
     expect_balances(&shell, &[("kim", 2), ("lee", 2)]);
 }
 
