@@ -134,6 +134,12 @@ impl Exchange {
         submitter.bounds().await.with_context(|| submitter.trouble())
     }
 
+    /// Whether its key or its folder's is not in its roster, as after a restore. Only one that is opened
+    /// anew takes up that key.
+    pub fn has_lost_its_key(&self) -> bool {
+        self.transport.is_shut_out() || !self.cluster.is_key_known_to(&self.transport)
+    }
+
     /// The newest reason why a call failed, for a caller who is still waiting.
     pub fn trouble(&self) -> String {
         self.submitter().trouble()

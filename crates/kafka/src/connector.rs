@@ -67,8 +67,26 @@ pub enum Decided {
 impl Connector {
     /// It waits out any outage of the ledger or the brokers, and ends only if somebody must act.
     pub async fn run(self, mut tell: impl FnMut(Decided)) -> Result<Infallible> {
-        let exchange = Exchange::waiting(self.cluster.clone())?;
-        let was_read = match position(&exchange).await.note {
+        let mut exchange = Exchange::waiting(self.cluster.clone())?;
+        loop {
+            tokio::select! {
+                ended = self.run_on(&exchange, &mut tell) => return ended,
+                () = loses_its_key(&exchange) => {}
+            }
+            warn!("opening the folder again: the exchange's key was replaced, as by a restore");
+            match Exchange::waiting(self.cluster.clone()) {
+                Ok(reopened) => exchange = reopened,
+                Err(error) => warn!("waiting for the folder: {error:#}"),
+            }
+        }
+    }
+
+    async fn run_on(
+        &self,
+        exchange: &Exchange,
+        tell: &mut impl FnMut(Decided),
+    ) -> Result<Infallible> {
+        let was_read = match position(exchange).await.note {
             LastNote::Saved(saved) => {
                 Cut::decode(saved.note.as_bytes()).is_some_and(|cut| cut.topic == self.topic.name)
             }
@@ -77,9 +95,9 @@ impl Connector {
         let brokers = Arc::new(Brokers::open(&self.topic, was_read).await?);
         brokers.refuse_compaction().await?;
         loop {
-            let Err(mut ended) = self.run_from_last_cut(&exchange, &brokers, &mut tell).await;
+            let Err(mut ended) = self.run_from_last_cut(exchange, &brokers, tell).await;
             if let Ended::Stopped(doubt @ (Stop::Lost(_) | Stop::Rewritten { .. })) = &ended {
-                ended = self.settle(doubt, &exchange, &brokers).await?;
+                ended = self.settle(doubt, exchange, &brokers).await?;
             }
             match ended {
                 Ended::Afresh(cause) => warn!("reading again from the ledger's offsets: {cause}"),
@@ -164,6 +182,17 @@ impl Connector {
     fn cut_at(&self, source: Source, position: &Position) -> Result<Cut> {
         let cut = source.last_cut(self.start.as_ref(), position)?;
         Ok(cut.unwrap_or_else(|| Cut::start(&self.topic.name, &[])))
+    }
+}
+
+/// A renewal writes the key and the roster one after the other, so a moment of that is no loss.
+async fn loses_its_key(exchange: &Exchange) {
+    let mut had_it = Instant::now();
+    while had_it.elapsed() < WORTH_TELLING {
+        sleep(PERIOD).await;
+        if !exchange.has_lost_its_key() {
+            had_it = Instant::now();
+        }
     }
 }
 

@@ -322,8 +322,7 @@ impl Run<'_> {
 
     /// Reports that there is no answer yet, and says whether the submits under way are still of use.
     fn waits_on(&mut self) -> bool {
-        let Exchange { cluster, transport, .. } = &self.exchange;
-        let goes_on = !transport.is_shut_out() && cluster.is_key_known_to(transport);
+        let goes_on = !self.exchange.has_lost_its_key();
         let cause = self.exchange.submitter().trouble();
         match goes_on {
             true => (self.tell)(Event::Outage { cause: &cause }),

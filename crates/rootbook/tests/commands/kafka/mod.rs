@@ -436,7 +436,7 @@ fn after_every_disk_is_lost_the_topic_gives_the_unstored_batches_and_no_event_ap
         broker.send(1, &event("early", &[("kim", -1)]));
         let running = shell.start(&connector(&broker, ""));
         await_batches(&shell, 4);
-        drop(running);
+        // It is left running, and the restore replaces its key.
         node.stop(Signal::KILL);
         std::fs::remove_dir_all(shell.path("c/ledger-1/data")).unwrap();
         std::fs::remove_dir_all(shell.path("c/store/recent/batches")).unwrap();
@@ -444,7 +444,7 @@ fn after_every_disk_is_lost_the_topic_gives_the_unstored_batches_and_no_event_ap
 
         let files = remake(&shell, &broker, 1);
         shell.run(&format!("restore -c c --batch {}", files.join(" --batch "))).succeeds();
-        let running = [shell.start("node c/ledger-1"), shell.start(&connector(&broker, ""))];
+        let running = [shell.start("node c/ledger-1"), running];
         await_batches(&shell, 2);
         assert!(
             Cut::decode(&last_note(&shell, &broker)).unwrap().held().any(|it| it.partition == 1)
