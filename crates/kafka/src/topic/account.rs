@@ -67,8 +67,8 @@ pub(super) fn account(
         if is_abort_marker(&batch) {
             aborting.remove(&batch.producer_id);
         }
-        let has_events = !batch.attributes.is_control_batch
-            && !(batch.attributes.is_transactional && aborting.contains(&batch.producer_id));
+        let is_aborted = batch.attributes.is_transactional && aborting.contains(&batch.producer_id);
+        let has_events = !batch.attributes.is_control_batch && !is_aborted;
         let offsets = batch.base_offset as u64..last as u64 + 1;
         if offsets.end > cursor.offset {
             account_batch(&batch, offsets, has_events, cursor, &mut take);
