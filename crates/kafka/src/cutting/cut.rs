@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use super::merge::Fingerprint;
 use super::places::{Offsets, Place};
+use super::record::Fingerprint;
 
 /// A topic that is made anew under the same name has another.
 pub type TopicId = [u8; 16];

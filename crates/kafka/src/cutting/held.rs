@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, HashMap};
 use rootbook_exchange::{Asset, Sign};
 
 use super::event::Event;
-use super::merge::Record;
 use super::places::Place;
+use super::record::Record;
 
 /// An account and an asset.
 pub(super) type Entry = (String, Asset);

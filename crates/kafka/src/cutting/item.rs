@@ -2,8 +2,8 @@
 
 use super::event::Event;
 use super::held::Entry;
-use super::merge::Record;
 use super::places::Place;
+use super::record::Record;
 use super::skips::Skip;
 
 pub(super) struct Item {

@@ -4,8 +4,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::cut::{Cut, PartitionCut, TopicId};
-use super::merge::Fingerprint;
 use super::places::Offsets;
+use super::record::Fingerprint;
 
 /// That of 0.4.0, which is only read.
 const FIRST: &[u8; 4] = b"RBK1";

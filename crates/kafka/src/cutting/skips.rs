@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use super::cut::{PartitionCut, TopicId};
-use super::merge::Record;
 use super::places::{Offsets, Place, parse_run};
+use super::record::Record;
 
 /// As text it is `0:17@9f04c2e1` for one event, or `2:100-199@5b1d03aa` for offsets that are lost.
 #[derive(Clone, Debug, PartialEq, Eq)]

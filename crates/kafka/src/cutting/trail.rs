@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::cut::PartitionCut;
-use super::merge::{Fingerprint, Record};
 use super::places::Offsets;
+use super::record::{Fingerprint, Record};
 
 /// What a partition has next. Any offsets between two pieces are markers and aborted records.
 #[derive(Debug)]

@@ -1,11 +1,11 @@
 //! Follows a topic's leaders, and asks each until it answers.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
@@ -23,8 +23,9 @@ use tracing::warn;
 
 use super::Topic;
 use super::account::{Cursor, Stored, account};
-use super::calls::{Ask, Calls, Edge, PATIENCE, refusal};
+use super::calls::{Ask, Calls, Edge, PATIENCE};
 use super::layout::{Layout, Layouts};
+use super::trouble::{Troubles, code_of, refusal};
 use crate::cutting::{MOST_PARTITIONS, Piece, TopicId};
 
 /// How often each broker is asked who leads.
@@ -32,8 +33,6 @@ const WATCH_PERIOD: Duration = Duration::from_millis(500);
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Brokers learn of a new topic one by one, so a name is given this long.
 const UNKNOWN_FOR: Duration = Duration::from_secs(2);
-/// How often the same trouble is told.
-const TELLING_PERIOD: Duration = Duration::from_secs(60);
 
 pub(crate) struct Brokers {
     pub columns: Columns,
@@ -45,41 +44,6 @@ struct Watched {
     calls: Calls,
     layout: Mutex<Arc<Layout>>,
     troubles: Troubles,
-}
-
-/// When each was last told.
-#[derive(Default)]
-struct Troubles(Mutex<HashMap<(String, Option<ErrorCode>), Instant>>);
-
-impl Troubles {
-    fn tell(&self, subject: &str, error: &KrafkaError) {
-        let (mut told, key) = (self.0.lock(), (subject.to_owned(), code_of(error)));
-        if told.get(&key).is_none_or(|at| at.elapsed() >= TELLING_PERIOD) {
-            told.insert(key, Instant::now());
-            warn!("waiting for {subject}: {error}");
-        }
-    }
-
-    /// Fails if nothing will change until somebody acts.
-    fn endure(&self, subject: &str, error: KrafkaError) -> Result<()> {
-        if code_of(&error) == Some(ErrorCode::TopicAuthorizationFailed) {
-            bail!("the brokers deny this user the topic: allow it Read and Describe");
-        }
-        if matches!(error, KrafkaError::Auth { .. } | KrafkaError::Config { .. })
-            || code_of(&error) == Some(ErrorCode::InvalidTopic)
-        {
-            return Err(anyhow!(error).context(format!("cannot ask {subject}")));
-        }
-        self.tell(subject, &error);
-        Ok(())
-    }
-}
-
-fn code_of(error: &KrafkaError) -> Option<ErrorCode> {
-    match error {
-        KrafkaError::Broker { code, .. } => Some(*code),
-        _ => None,
-    }
 }
 
 /// What a broker says to one partition of a fetch.

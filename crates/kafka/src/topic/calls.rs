@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::account::Cursor;
 use super::layout::Layout;
+use super::trouble::refusal;
 use crate::cutting::TopicId;
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(5);
@@ -49,10 +50,6 @@ pub(super) struct Calls {
     pub topic: String,
     /// For the next fetch from each address. Only a slow line can tell how long it needs.
     patience: Mutex<HashMap<String, Duration>>,
-}
-
-pub(super) fn refusal(code: ErrorCode) -> KrafkaError {
-    KrafkaError::Broker { code, message: "the broker refused".into() }
 }
 
 fn accepted(code: ErrorCode) -> Result<(), KrafkaError> {

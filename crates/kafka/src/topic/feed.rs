@@ -17,8 +17,9 @@ use tracing::warn;
 
 use super::account::{Cursor, account};
 use super::brokers::{Brokers, Changed, RETRY_PAUSE, Reply};
-use super::calls::{Ask, refusal};
+use super::calls::Ask;
 use super::layout::Layout;
+use super::trouble::refusal;
 use crate::cutting::{Stop, TopicId};
 use crate::shared::{Ended, Shared};
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use krafka::__private::protocol::MetadataResponse;
 use krafka::error::{ErrorCode, KrafkaError};
 
-use super::calls::refusal;
+use super::trouble::refusal;
 use crate::cutting::TopicId;
 
 #[derive(Clone, Debug, Default)]

@@ -10,6 +10,7 @@ mod feed;
 mod layout;
 mod remake;
 mod survey;
+mod trouble;
 
 use rootbook_books::Columns;
 
