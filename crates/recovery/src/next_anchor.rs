@@ -76,6 +76,7 @@ impl Recovery {
             }
         }
         let anchor = old.held_against_the_lacked_slot(anchor).await?;
+        old.require_no_copy(&anchor).await?;
         let successor = old.successor(&anchor, &places).await?;
 
         let store = self.checked_store(&base, places.clone()).await?;

@@ -130,6 +130,11 @@ impl Anchor {
         self.slots.is_outside()
     }
 
+    /// Whether it is a folder whose files are copies of those that the ledger last used.
+    pub async fn is_a_copied_folder(&self) -> Result<bool, AnchorError> {
+        Ok(!self.is_outside() && self.slots.was_rebuilt().await?)
+    }
+
     pub(crate) fn slots(&self) -> &dyn Slots {
         &*self.slots
     }

@@ -328,9 +328,8 @@ impl KnownAnchor {
         self.anchor.knows_all(last).await
     }
 
-    /// Whether it is a folder whose files are copies of those that the ledger last used.
     pub async fn is_a_copied_folder(&self) -> Result<bool, AnchorError> {
-        Ok(!self.is_outside() && self.anchor.slots().was_rebuilt().await?)
+        self.anchor.is_a_copied_folder().await
     }
 
     /// For a node that has passed the rollback check, and so knows how far the anchor must reach.

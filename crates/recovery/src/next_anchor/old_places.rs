@@ -134,6 +134,23 @@ impl OldPlaces<'_> {
         }
     }
 
+    /// The next anchor is no copy, so its first start would not ask what a start on this one does.
+    pub async fn require_no_copy(&self, state: &AnchorState) -> Result<()> {
+        let way_on = match state {
+            AnchorState::Open(_) => {
+                "start the ledger nodes here, run `rootbook dismiss anchor`, wait until they are ready, stop them, and run this again"
+            }
+            // No node starts on a closed one.
+            AnchorState::Closed(_) if !self.is_said_lost() => "add --lost",
+            AnchorState::Closed(_) | AnchorState::Harmed | AnchorState::Gone => return Ok(()),
+        };
+        ensure!(
+            !self.anchor()?.is_a_copied_folder().await?,
+            "the anchor's files are copies, and the ledger may have saved batches since they were made. Signing those again would fork the history, so run this on the original. If that saved nothing later and will never run again, {way_on}"
+        );
+        Ok(())
+    }
+
     /// It comes before any folder is made, which would put a new store in place of a volume that is not
     /// mounted.
     pub async fn store_state(&self, is_moved: bool) -> Result<StoreState> {

@@ -112,3 +112,27 @@ fn a_cluster_folder_that_is_put_back_from_a_copy_waits_for_the_operators_word() 
     start_all();
     site.assert_sound();
 }
+
+/// The next anchor is no copy, so the nodes once started on it unasked.
+#[test]
+fn a_copied_anchor_is_replaced_only_after_the_operators_word() {
+    let site = Site::running(SMALL);
+    let stop_all = || site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
+    let start_all = || site.nodes().iter().for_each(|name| site.start(name));
+    site.pay(1);
+    stop_all();
+    site.rename("c", "original");
+    site.copy("original", "c");
+    for line in ["anchor found -c c", "anchor found -c c --store elsewhere"] {
+        site.shell.run(line).fails_with("the anchor's files are copies");
+    }
+    start_all();
+    wait_until_ledger_says(&site, "files that are copies");
+    site.shell.run("dismiss -c c anchor").succeeds();
+    site.wait_until_level();
+
+    stop_all();
+    site.shell.run("anchor found -c c --store elsewhere").succeeds();
+    start_all();
+    site.assert_sound();
+}

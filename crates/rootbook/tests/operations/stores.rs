@@ -70,6 +70,8 @@ fn kill_at_files(shell: &Shell, line: &str, skips_trials: bool, check: impl Fn()
         Command::new("sh").args(["-c", text, THIS_BUILD]).current_dir(shell.path("")).output()
     };
     fs::rename(shell.path("c"), shell.path("before")).unwrap();
+    // So that each copy passes for the original.
+    assert!(script("find before -name births -delete").unwrap().status.success());
     let run_traced = |flags: String| {
         assert!(script("rm -rf c && cp -a before c").unwrap().status.success());
         script(&format!("exec strace -f -o calls {flags} \"$0\" {line}")).unwrap()
