@@ -92,6 +92,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Genesis in the store, and what submitters keep](genesis-and-submitters.md)
 - [Cosignatures in the store](cosignatures-in-the-store.md)
 - [The one rule that deletes](retention-policy.md)
+- [Undoing a sweep's removals](undoing-a-sweep.md)
 - [Reading the past](reading-the-past.md)
 - [Where a past portfolio's time goes](past-portfolios.md)
 - [Pacing reads of the store](pacing.md)

@@ -1,15 +1,14 @@
 //! Removing what the policy does not keep.
 
+mod guard;
+
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use rootbook_objects::{Objects, StoreError, StoreErrorKind};
 use rootbook_protocol::BatchNumber;
-use tokio::sync::Mutex;
-use tokio::time::Instant;
 
-use crate::error::HistoryError;
+use self::guard::{Guard, ROUND_BYTES, Unkept};
 use crate::history::{History, Kept};
 use crate::names::Name;
 use crate::retention::Policy;
@@ -20,9 +19,6 @@ const REMOVALS_AT_ONCE: usize = 16;
 /// A stretch ends with the page in which this many have been refused.
 const MOST_LOCKED: usize = 500;
 const FIRST_STRIDE_BATCHES: u64 = 256;
-const REREAD_POLICY_AFTER: Duration = Duration::from_secs(1);
-/// An answer that took longer may be from before a pause of this process.
-const SLOWEST_POLICY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Swept {
@@ -35,20 +31,14 @@ pub struct Swept {
 #[derive(Default)]
 pub struct Sweeper {
     reached: BTreeMap<&'static str, String>,
-    newest: Option<Newest>,
+    guard: Option<Guard>,
     has_skipped: bool,
-}
-
-/// The store's policy as it now is, with when that was asked.
-struct Newest {
-    history: History,
-    read: Mutex<Option<(Instant, Kept)>>,
 }
 
 struct Sweep<'a> {
     objects: &'a dyn Objects,
     policy: &'a Policy,
-    newest: Option<&'a Newest>,
+    guard: Option<&'a mut Guard>,
     swept: Swept,
 }
 
@@ -63,34 +53,21 @@ impl Policy {
     }
 }
 
-impl Newest {
-    async fn keeps(&self, name: Name) -> Result<bool, StoreError> {
-        let mut read = self.read.lock().await;
-        let (asked, kept) = match &*read {
-            Some(recent) if recent.0.elapsed() < REREAD_POLICY_AFTER => recent,
-            _ => {
-                let asked = Instant::now();
-                let kept = self.history.current().await.map_err(|failure| match failure {
-                    HistoryError::Unknown(error) => error,
-                    other => StoreError::damaged(other.to_string()),
-                })?;
-                read.insert((asked, kept))
-            }
-        };
-        if asked.elapsed() > SLOWEST_POLICY {
-            return Err(StoreError::unreachable(
-                "its policy came too slowly to remove anything by",
-            ));
-        }
-        Ok(kept.policy.keeps(name))
-    }
-}
-
 impl Sweeper {
-    /// One that also spares what the newest policy of `history` keeps at the moment of each removal.
-    /// A restore or a put-back may have brought it back since the sweep fell due.
-    pub fn heeding(history: History) -> Self {
-        Self { newest: Some(Newest { history, read: Mutex::default() }), ..Self::default() }
+    /// Has later sweeps spare what the store needs after a restore or a put-back, even one that comes
+    /// between two of their requests. All that the edition `basis` relies on is in `history`.
+    pub(crate) async fn heed(&mut self, history: &History, basis: &Kept) -> Result<(), StoreError> {
+        self.settle().await?;
+        self.guard = Some(Guard::new(history.clone(), basis.clone()));
+        Ok(())
+    }
+
+    /// After a sweep that has failed, only this sweeper may have objects that the store needs.
+    pub(crate) async fn settle(&mut self) -> Result<(), StoreError> {
+        match &mut self.guard {
+            Some(guard) => guard.settle().await,
+            None => Ok(()),
+        }
     }
 
     /// `policy` must be that of an edition in the store. What goes is at the start of each folder, so
@@ -100,8 +77,8 @@ impl Sweeper {
         store: &HistoryStore,
         policy: &Policy,
     ) -> Result<Swept, StoreError> {
-        let newest = self.newest.as_ref();
-        let mut sweep = Sweep { objects: &*store.objects, policy, newest, swept: Swept::default() };
+        let guard = self.guard.as_mut();
+        let mut sweep = Sweep { objects: &*store.objects, policy, guard, swept: Swept::default() };
         let samples: Vec<_> = Name::in_each_folder(BatchNumber::GENESIS).collect();
         let mut failure = None;
         self.has_skipped = false;
@@ -163,7 +140,8 @@ impl Sweep<'_> {
         sample: Name,
         mut after: Option<String>,
     ) -> Result<Option<String>, Stop> {
-        let Self { objects, policy, newest, .. } = *self;
+        let Self { objects, policy, .. } = *self;
+        let mut locked_bytes = 0;
         let most_locked = self.swept.locked + MOST_LOCKED;
         while self.swept.locked < most_locked {
             let page = objects
@@ -174,20 +152,16 @@ impl Sweep<'_> {
             let reached = page.iter().rev().find_map(|text| Name::parse(text)?.batch());
             let is_last_page = page.len() < PAGE_NAMES || reached >= Some(policy.kept_from(sample));
 
-            let named = page.into_iter().filter_map(|text| Some((Name::parse(&text)?, text)));
-            let unkept = Vec::from_iter(named.filter(|(name, _)| !policy.keeps(*name)));
-            let remove = |(name, text): (Name, String)| async move {
-                match newest {
-                    Some(newest) if newest.keeps(name).await? => Ok(0),
-                    _ => objects.remove(&text).await.map(|()| 1),
-                }
-            };
-            let mut removals = stream::iter(unkept).map(remove).buffer_unordered(REMOVALS_AT_ONCE);
-            while let Some(answer) = removals.next().await {
-                match answer {
-                    Ok(removed) => self.swept.removed += removed,
-                    Err(error) if error.kind == StoreErrorKind::Locked => self.swept.locked += 1,
-                    Err(error) => return Err(Stop::Removal(error)),
+            let named =
+                |text: String| Some(Unkept { name: Name::parse(&text)?, text, bytes: None });
+            let mut unkept = Vec::from_iter(page.into_iter().filter_map(named));
+            unkept.retain(|it| !policy.keeps(it.name));
+            let mut rest = &unkept[..];
+            while !rest.is_empty() {
+                locked_bytes += self.remove_some(&mut rest).await.map_err(Stop::Removal)?;
+                // Each was read in vain.
+                if locked_bytes >= ROUND_BYTES {
+                    return Ok(Some(unkept[unkept.len() - rest.len() - 1].text.clone()));
                 }
             }
             if is_last_page {
@@ -195,5 +169,33 @@ impl Sweep<'_> {
             }
         }
         Ok(after)
+    }
+
+    /// Takes them from the start of `rest`. Gives the bytes that were held for those that are locked.
+    async fn remove_some(&mut self, rest: &mut &[Unkept]) -> Result<usize, StoreError> {
+        let round = match &mut self.guard {
+            Some(guard) => guard.next_round(rest).await?,
+            None => std::mem::take(rest).to_vec(),
+        };
+        let objects = self.objects;
+        let remove = |it: Unkept| async move { (objects.remove(&it.text).await, it.held_bytes()) };
+        let mut removals = stream::iter(round).map(remove).buffer_unordered(REMOVALS_AT_ONCE);
+        let (mut locked_bytes, mut failure) = (0, None);
+        while let Some((answer, bytes)) = removals.next().await {
+            match answer {
+                Ok(()) => self.swept.removed += 1,
+                Err(error) if error.kind == StoreErrorKind::Locked => {
+                    self.swept.locked += 1;
+                    locked_bytes += bytes;
+                }
+                // One that was dropped could land after the look that is to confirm it.
+                Err(error) if self.guard.is_some() => failure = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        if let Some(guard) = &mut self.guard {
+            guard.settle().await?;
+        }
+        failure.map_or(Ok(locked_bytes), Err)
     }
 }

@@ -42,7 +42,7 @@ pub(super) struct Stage {
 }
 
 pub(super) struct Notes<'a> {
-    backup: &'a History,
+    pub backup: &'a History,
     all: Vec<Note>,
 }
 

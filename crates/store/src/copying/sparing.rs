@@ -114,6 +114,8 @@ impl Notes<'_> {
             self.remove(note).await?;
         }
         let policy = judged.policy.also_holding(&self.unpinned());
-        Ok(Sweeper::default().sweep(&judged.store, &policy).await.map(drop)?)
+        let mut sweeper = Sweeper::default();
+        sweeper.heed(self.backup, judged).await?;
+        Ok(sweeper.sweep(&judged.store, &policy).await.map(drop)?)
     }
 }

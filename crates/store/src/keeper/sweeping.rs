@@ -21,7 +21,7 @@ fn grace(policy: &Policy) -> Duration {
 
 impl Keeper {
     pub(super) async fn sweep(&self) -> Infallible {
-        let mut sweeper = Sweeper::heeding(self.history.clone());
+        let mut sweeper = Sweeper::default();
         let mut last = None;
         let mut again = Instant::now();
         loop {
@@ -41,6 +41,7 @@ impl Keeper {
             }
             let swept = loop {
                 let sweep = async {
+                    sweeper.settle().await?;
                     // A store that was put back needs what the edition lets go.
                     let newest = self.history.current().await?;
                     if !newest.is_of_one_chain_with(&kept) {
@@ -49,6 +50,7 @@ impl Keeper {
                     // Its writer may have stopped before it was durable, or had its second copy.
                     self.history.check_edition(newest.edition, true).await?;
                     self.remake_lost_layers(&newest).await?;
+                    sweeper.heed(&self.history, &newest).await?;
                     Ok(sweeper.sweep(&kept.store, &kept.policy).await?)
                 };
                 match sweep.await {

@@ -22,6 +22,7 @@ mod retention;
 mod scrubbing;
 mod sparing;
 mod stand_ins;
+mod sweeps_undone;
 mod tended;
 mod traces;
 mod unreadable;
