@@ -33,6 +33,12 @@ fn own_key() -> Result<Option<SigningKey>> {
     Ok(Some(SigningKey::from_seed(key.seed())))
 }
 
+fn no_signer(signers: &[Signer]) -> Refused {
+    let mut signers = Vec::from_iter(signers.iter().map(|it| it.name.clone()));
+    signers.dedup();
+    Refused::NoSigner { signers }
+}
+
 impl Control {
     /// By this folder's newest record, with whether a weakening needs two of them.
     pub fn signers(&self) -> Result<(Vec<Signer>, bool)> {
@@ -77,10 +83,16 @@ impl Control {
 
     /// For a change that does something before it signs, and must be refused first.
     pub fn require_signer(&self) -> Result<()> {
+        self.require_signer_after(self.records().newest()?.as_ref())
+    }
+
+    /// The same, for a folder that has yet to take the record `newest`.
+    pub fn require_signer_after(&self, newest: Option<&SignedRecord>) -> Result<()> {
         self.require_authority()?;
-        let (signers, own) = (self.signers()?.0, own_key()?.map(|key| key.public()));
+        let signers = newest.map_or(&[][..], |it| &it.record().signers);
+        let own = own_key()?.map(|key| key.public());
         let signs = |signer: &Signer| signer.name == ADMIN || Some(signer.key) == own;
-        ensure!(signers.is_empty() || signers.iter().any(signs), self.no_signer()?);
+        ensure!(signers.is_empty() || signers.iter().any(signs), no_signer(signers));
         Ok(())
     }
 
@@ -95,12 +107,6 @@ impl Control {
             .is_some())
     }
 
-    fn no_signer(&self) -> Result<Refused> {
-        let mut signers = Vec::from_iter(self.signers()?.0.into_iter().map(|it| it.name));
-        signers.dedup();
-        Ok(Refused::NoSigner { signers })
-    }
-
     /// Fails unless it may then come next. One that lacks only a second signature is left in a file.
     pub(crate) fn signed_by_own_key(&self, mut signed: SignedRecord) -> Result<SignedRecord> {
         if let Some(key) = own_key()? {
@@ -108,7 +114,7 @@ impl Control {
         }
         match signed.check_follows(self.records().newest()?.as_ref()) {
             Ok(()) => Ok(signed),
-            Err(ControlRefusal::Unsigned) => bail!(self.no_signer()?),
+            Err(ControlRefusal::Unsigned) => bail!(no_signer(&self.signers()?.0)),
             Err(ControlRefusal::NeedsSecondSigner { weakening }) => {
                 let proposal = self.top().file(&format!("proposal-{}.json", signed.number()));
                 files::replace(&proposal, signed.encode(), Readers::Owner)?;

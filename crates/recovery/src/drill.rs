@@ -19,6 +19,7 @@ impl Recovery {
         let anchor = self.anchor()?;
         let last = last_slot(&anchor).await?;
         let backup = restoring.read_backup(self).await?;
+        stored_rosters::require_fit_folder(self, backup.as_ref()).await?;
         let mut backup_batch = None;
         if let Some(place) = &restoring.backup {
             let alone = check_for_restore(self.platform(), place, &self.trust()?).await;
@@ -59,8 +60,6 @@ impl Recovery {
         AnchoredBatches::read(&anchor, &later, goal, 0).await?.require_reaches(&chain)?;
 
         chain.require_signing_key()?;
-        stored_rosters::require_fit_folder(self, backup.as_ref()).await?;
-        self.authority().context("a restore needs it for the nodes' new keys")?;
         let newest = chain.newest();
         chain.entries(newest.clone()).await?.check().await?;
         chain.write_headers(newest.header()).await?;

@@ -5,6 +5,7 @@
 //! ledger is shut out of both. `journal/backup.md` has the argument, and
 //! `journal/restore-from-the-store.md` the rest.
 
+mod fit_folder;
 mod from_trees;
 mod old_ledger;
 pub(super) mod stored_rosters;
@@ -107,7 +108,6 @@ impl Recovery {
         last_slot(&self.anchor()?).await?;
         self.take_anchored_records().await?;
         let _alone = self.begin_change()?;
-        self.require_signer()?;
         let is_absent = restoring.absent.remove(STORE);
         let has_store = stored_rosters::is_store_there(self, is_absent, restoring.patience).await?;
         if has_store {
@@ -116,7 +116,7 @@ impl Recovery {
         if let Some(Held::Copy(copy)) = restoring.read_backup(self).await? {
             stored_rosters::take_newest(self, &copy.patient()).await?;
         }
-        self.require_record_of(&self.folder(EXCHANGE).signed_roster()?, &[])?;
+        fit_folder::require(self, &self.folder(EXCHANGE).signed_roster()?, &[])?;
         let roster = self.roster()?;
         let trust = self.trust()?;
         let survivors = match restoring.backup {

@@ -11,6 +11,7 @@ use rootbook_ledger::STORE;
 use rootbook_store::{Document, History, Name};
 use tokio::time::timeout;
 
+use super::fit_folder;
 use crate::Recovery;
 use crate::folder::ROSTER;
 use crate::place::Held;
@@ -68,8 +69,7 @@ pub async fn require_fit_folder(cluster: &Recovery, backup: Option<&Held>) -> Re
         Some(later) => later,
         None => cluster.folder(EXCHANGE).signed_roster()?,
     };
-    cluster.require_record_of(&edition, &records)?;
-    cluster.require_current_under(&edition, &edition.roster, &cluster.trust()?)
+    fit_folder::require(cluster, &edition, &records)
 }
 
 /// The newest roster in `history` that follows the folder's.

@@ -166,3 +166,22 @@ fn the_second_person_is_shown_the_groups_and_the_demands() {
         assert!(shown.contains(words), "{shown}");
     }
 }
+
+/// The drill once passed with no person's key, and the restore was then refused.
+#[test]
+fn the_drill_needs_a_signers_key_as_the_restore_does_even_in_a_copy_from_before_the_signers() {
+    let mut site = Site::running(&format!("{SMALL} --store books"));
+    site.pay(1);
+    site.wait_until_stored();
+    site.copy_cluster("kept");
+    require_two(&mut site);
+    for folder in ["c", "kept"] {
+        site.shell.run(&format!("restore -c {folder} --drill")).fails_with("ROOTBOOK_SIGNER");
+    }
+    site.lose_ledger("old");
+    site.shell.run("restore -c kept").fails_with("ROOTBOOK_SIGNER");
+
+    site.shell.set_variables(vec![("ROOTBOOK_SIGNER".into(), "bo".into())]);
+    site.shell.run("restore -c kept --drill").succeeds();
+    assert_eq!(site.shell.run("restore -c kept --json").json(0)["batch"], 1);
+}
