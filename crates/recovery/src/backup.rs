@@ -14,9 +14,9 @@ use rootbook_client::folder::Platform;
 use rootbook_feed::{FeedClient, ServedStore, Sources};
 use rootbook_io::{Host, NoDisk};
 use rootbook_objects::Location;
-use rootbook_protocol::{BatchNumber, Published, SignedHeader, Trust};
+use rootbook_protocol::{BatchId, BatchNumber, Published, SignedHeader, Trust};
 use rootbook_rpc::newest::newest;
-use rootbook_rpc::{BACKUP, NodeStatus, Peer, Role, Route, Transport};
+use rootbook_rpc::{BACKUP, NodeStatus, Peer, Role, Route, State, Transport};
 use rootbook_store::{
     BackupFaults, Copier, CopyRetention, Fault, History, HistoryError, Kept, is_sound,
 };
@@ -42,6 +42,15 @@ pub enum Depth {
     Everything,
 }
 
+/// An offline run has copied and checked all of a store that the ledger may have left.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the backup holds batch {batch} (id {id}), but no ledger node that is ready confirms that the ledger still uses this store. If they are stopped, add --last-saved-id with the last id that the exchange was told is saved",
+    batch = .0.batch,
+    id = .0.id
+)]
+pub struct Unconfirmed(Backup);
+
 pub struct BackingUp<'a> {
     cluster: &'a Recovery,
     place: &'a Location,
@@ -51,6 +60,7 @@ pub struct BackingUp<'a> {
     section: Option<StoreSection>,
     copy: History,
     copier: Copier,
+    last_saved_id: Option<BatchId>,
     is_spared: bool,
     unpinned: BTreeSet<BatchNumber>,
 }
@@ -93,6 +103,7 @@ impl Recovery {
             section,
             copy,
             copier,
+            last_saved_id: None,
             is_spared: false,
             unpinned: BTreeSet::new(),
         })
@@ -103,6 +114,11 @@ impl BackingUp<'_> {
     /// Has the backup take on the store's retention, even if that is shorter than its own.
     pub fn drop_older(&mut self) {
         self.copier.keep_by(CopyRetention::Sources);
+    }
+
+    /// The operator's word, which stands in for a ledger node's that the store is the one in use.
+    pub fn expect_last(&mut self, id: BatchId) {
+        self.last_saved_id = Some(id);
     }
 
     /// Copies what the store has by now, and reads none of it back.
@@ -155,7 +171,8 @@ impl BackingUp<'_> {
     /// Copies up to the ledger's newest batch, reads the copy back and mends it, and tells the ledger.
     pub async fn finish(&mut self, depth: Depth, patience: Duration) -> Result<Backup> {
         let goal = self.newest_header(patience).await?;
-        let stored = self.stored_by_the_ledger().await;
+        let nodes = self.ask_ledger_nodes().await;
+        let stored = nodes.iter().filter_map(|node| node.stored).max();
         self.copier.look_back();
         let mut reached = self.copy_more().await?;
         if let Some(section) = &self.section {
@@ -198,20 +215,41 @@ impl BackingUp<'_> {
                 header.batch
             );
         }
+        let backup = Backup::at(&reached);
+        if self.section.is_some() {
+            self.require_confirmed(backup, &nodes)?;
+        }
         self.tell_ledger().await;
-        Ok(Backup::at(&reached))
+        Ok(backup)
     }
 
-    /// For an offline run. A store that was given up while it was away looks like an idle ledger's, so
-    /// only a ledger node can tell. None need answer.
-    async fn stored_by_the_ledger(&self) -> Option<BatchNumber> {
-        self.section.as_ref()?;
-        let nodes = self.cluster.transport_of(BACKUP).ok()?.peers(Role::Ledger);
+    /// A store that was given up while it was away looks like an idle ledger's. The id must be the
+    /// store's last, so that no timer can carry one for ever.
+    fn require_confirmed(&self, backup: Backup, nodes: &[NodeStatus]) -> Result<()> {
+        // Any other may have stayed behind with that store.
+        let confirms = |node: &NodeStatus| node.state == State::Ready && node.stored.is_some();
+        match self.last_saved_id {
+            Some(id) => ensure!(
+                id == backup.id,
+                "the store, and so the backup, ends at id {}, and not at id {id}. If the store has been replaced, copy exchange/store.toml again from the folder where `rootbook anchor found` was run",
+                backup.id
+            ),
+            None => ensure!(nodes.iter().any(confirms), Unconfirmed(backup)),
+        }
+        Ok(())
+    }
+
+    /// Those that answer, for an offline run.
+    async fn ask_ledger_nodes(&self) -> Vec<NodeStatus> {
+        let (Some(_), Ok(transport)) = (&self.section, self.cluster.transport_of(BACKUP)) else {
+            return Vec::new();
+        };
+        let nodes = transport.peers(Role::Ledger);
         let ask = async |node: &Peer| {
             let status = node.get(Route::Status.path()).timeout(OFFLINE_PATIENCE);
-            status.json::<NodeStatus>().await.ok()?.stored
+            status.json::<NodeStatus>().await.ok()
         };
-        join_all(nodes.iter().map(ask)).await.into_iter().max()?
+        join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// A relay that is cut off would let the backup age with no error, so a ledger node is asked.

@@ -38,7 +38,7 @@ use rootbook_client::folder::{files, member as folder};
 use rootbook_protocol::{BatchId, BatchNumber, Published, Root};
 use serde::Serialize;
 
-pub use self::backup::{BackingUp, Depth, verify_backup};
+pub use self::backup::{BackingUp, Depth, Unconfirmed, verify_backup};
 pub use self::check::{Checked, Damage, check, check_store};
 pub use self::next_anchor::OldAnchor;
 pub use self::recovery::Recovery;

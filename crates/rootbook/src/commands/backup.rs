@@ -14,7 +14,8 @@ use rootbook_node::stop_signal;
 use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, Root};
 use rootbook_recovery::{
-    BackingUp, Depth, Recovery, Restored, RestoredAs, Restoring, SegmentsBy, verify_backup,
+    BackingUp, Depth, Recovery, Restored, RestoredAs, Restoring, SegmentsBy, Unconfirmed,
+    verify_backup,
 };
 use rootbook_store::Unmended;
 use tokio::time::{Instant, sleep};
@@ -73,9 +74,13 @@ pub struct Backup {
     /// After an `unpin` or a shorter `retention --keep`, remove for good what the store no longer keeps
     #[arg(long, conflicts_with_all = ["verify", "follow"])]
     drop_older: bool,
-    /// Read the store itself, which needs its keys, and no node
+    /// Read the store itself, which needs its keys, and no node. A ledger node is only asked whether that
+    /// store is still in use
     #[arg(long, conflicts_with = "verify")]
     offline: bool,
+    /// While the ledger is stopped, the last id that the exchange was told is saved. The store must end with it
+    #[arg(long, value_name = "N", requires = "offline", conflicts_with = "follow")]
+    last_saved_id: Option<BatchId>,
     #[command(flatten)]
     patience: PatienceFlag,
 }
@@ -97,6 +102,9 @@ impl Backup {
         let mut backing_up = cluster.backing_up(&self.place, way).await?;
         if self.drop_older {
             backing_up.drop_older();
+        }
+        if let Some(id) = self.last_saved_id {
+            backing_up.expect_last(id);
         }
         if !self.follow {
             let depth = if self.mend { Depth::Everything } else { Depth::Newest };
@@ -122,7 +130,11 @@ impl Backup {
         output: Output,
     ) -> Result<()> {
         let end = Instant::now() + FULL_RUN_PERIOD;
-        self.print(backing_up.finish(Depth::Newest, self.patience.get()).await?, output)?;
+        match backing_up.finish(Depth::Newest, self.patience.get()).await {
+            // Trying again at once would read the whole backup every few seconds.
+            Err(error) if error.is::<Unconfirmed>() => tracing::warn!("{error}"),
+            finished => _ = self.print(finished?, output)?,
+        }
         while Instant::now() < end {
             sleep(FOLLOW_PAUSE).await;
             backing_up.copy_more().await?;

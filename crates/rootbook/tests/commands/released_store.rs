@@ -55,7 +55,7 @@ fn a_backup_keeps_what_it_spared_through_another_run_and_a_restore() {
                 200
             );
         }
-        shell.run("backup -c c backup --offline").succeeds();
+        shell.run("backup -c c backup --offline --last-saved-id 2000").succeeds();
 
         let ledgers = ["ledger-1", "ledger-2", "ledger-3"];
         for name in ledgers {

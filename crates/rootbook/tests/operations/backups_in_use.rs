@@ -37,7 +37,7 @@ fn an_offline_backup_follows_a_moved_store_or_fails() {
     eventually("the backup has batch 1", || holds(1));
     site.stop("ledger-1", Signal::TERM);
     shell.run("anchor found -c c --store first --anchor elsewhere").succeeds();
-    shell.run("backup -c old hourly --offline").succeeds();
+    shell.run("backup -c old hourly --offline --last-saved-id 1").succeeds();
     shell.run("anchor found -c c --store second").succeeds();
     site.start("ledger-1");
     site.pay(1);
@@ -50,11 +50,11 @@ fn an_offline_backup_follows_a_moved_store_or_fails() {
 
     site.stop("ledger-1", Signal::TERM);
     shell.run("anchor found -c c --store first").succeeds();
-    shell.run("backup -c c hourly --offline").succeeds();
+    shell.run("backup -c c hourly --offline --last-saved-id 2").succeeds();
 }
 
 #[test]
-fn an_offline_backup_of_a_store_that_was_given_up_fails_if_a_ledger_node_answers() {
+fn an_offline_backup_of_a_store_that_was_given_up_fails() {
     let site = Site::running(&format!("{ALONE} --store first"));
     let shell = &site.shell;
     site.pay(1);
@@ -71,7 +71,13 @@ fn an_offline_backup_of_a_store_that_was_given_up_fails_if_a_ledger_node_answers
     let offline = "backup -c old hourly --offline";
     eventually("it fails", || shell.run(offline).stderr.contains("has stored batch 2"));
     site.stop("ledger-1", Signal::TERM);
-    shell.run("backup -c c current --offline").succeeds();
+    // It once succeeded, with no node to contradict it.
+    shell.run(offline).fails_with("no ledger node that is ready confirms");
+    shell.run(&format!("{offline} --last-saved-id 2")).fails_with("ends at id 1");
+    shell.run("backup -c c current --offline").fails_with("holds batch 2");
+    assert_eq!(shell.run("backup --verify current --json").json(0)["batch"], 2);
+    shell.run("backup -c c current --offline --last-saved-id 1").fails_with("ends at id 2");
+    shell.run("backup -c c current --offline --last-saved-id 2").succeeds();
 }
 
 fn let_expire_past(site: &Site, batch: u64) {

@@ -241,7 +241,7 @@ fn an_old_backup_and_the_files_since_refill_a_lost_store() {
         " --batch pay.csv".repeat(1720)
     );
     assert_eq!(shell.run(&line).json(0)["batch"], 1721);
-    shell.run("backup -c c b --offline").succeeds();
+    shell.run("backup -c c b --offline --last-saved-id 1721").succeeds();
     assert_eq!(shell.run("backup b --verify --json").json(0)["batch"], 1721);
     servers.iter().for_each(|name| site.start(name));
     site.assert_sound();

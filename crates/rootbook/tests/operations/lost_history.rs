@@ -458,7 +458,7 @@ fn a_damaged_newest_edition_costs_at_most_its_own_command() {
         shell.run("pin -c c --batch 2").succeeds();
         site.wait_until_level();
         site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::TERM));
-        shell.run("backup -c c b --offline").succeeds();
+        shell.run("backup -c c b --offline --last-saved-id 3").succeeds();
         let newest = Name::Policy(kept().edition);
         let is_copied = way_on.ends_with(" b") && shell.path(&format!("b/{newest}")).exists();
         for copy in ["", ".1"] {
