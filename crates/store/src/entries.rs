@@ -97,7 +97,20 @@ impl HistoryStore {
             Err(failure) if run.contains(batch) => failure,
             answer => return answer,
         };
-        // The floor may have risen since, or a ledger node may have made up for a damaged one.
+        let others = self.other_snapshots(run, batch, &usual).await?;
+        if others.is_empty() {
+            return Err(failure);
+        }
+        self.entries_from(&others, run, batch, prefixes).await?.map_err(|next| failure.then(next))
+    }
+
+    /// The floor may have risen since, or a ledger node may have made up for a damaged one.
+    pub(crate) async fn other_snapshots(
+        &self,
+        run: Run,
+        batch: BatchNumber,
+        usual: &[Layer],
+    ) -> Result<Vec<Layer>, HistoryError> {
         let (mut others, mut listed) = (Vec::new(), run.base);
         while let Some(next) = self.next_snapshot(Life::Lasting, listed).await?
             && next <= batch
@@ -106,14 +119,11 @@ impl HistoryStore {
             listed = next;
         }
         others.retain(|layer| !usual.contains(layer));
-        if others.is_empty() {
-            return Err(failure);
-        }
-        self.entries_from(&others, run, batch, prefixes).await?.map_err(|next| failure.then(next))
+        Ok(others)
     }
 
     /// The first after `batch` whose manifest is listed.
-    async fn next_snapshot(
+    pub(crate) async fn next_snapshot(
         &self,
         life: Life,
         batch: BatchNumber,
@@ -237,7 +247,7 @@ fn lay_over(chunks: Vec<Vec<OpenRecord>>, changes: Vec<(Path, OpenRecord)>) -> V
 }
 
 /// Those that the run should have at or before `batch`, the newest first.
-fn snapshots_before(run: Run, batch: BatchNumber) -> Vec<Layer> {
+pub(crate) fn snapshots_before(run: Run, batch: BatchNumber) -> Vec<Layer> {
     let mut snapshots = Vec::new();
     let mut next = batch.round_down(Spacing::current().snapshot);
     while next > run.base {

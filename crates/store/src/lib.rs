@@ -15,7 +15,7 @@
 //! | Where things are | `spacing`, `spans`, `prefix`, `names` |
 //! | Their bytes | `checksum`, `front`, `versions`, `part`, `stretch` |
 //! | Writing and reading each kind | `store`, `pacing`, `batches`, `layers`, `cells`, `headers`, `documents`, `cosignatures`, `coverage`, `evidence`, `traces` |
-//! | The past | `changes`, `snapshots`, `packing`, `merging`, `block_check`, `unpacking`, `entries`, `remembered`, `past_batch`, `proving`, `batch_file` |
+//! | The past | `changes`, `snapshots`, `packing`, `merging`, `block_check`, `unpacking`, `entries`, `presence`, `remembered`, `past_batch`, `proving`, `batch_file` |
 //! | Statements | `listed_changes`, `period_file`, `dates` |
 //! | What may go | `marks`, `retention`, `sweep`, `reserve` |
 //! | Tending a store | `owner`, `verifying`, `keeper`, `crew`, `sharing` |
@@ -53,6 +53,7 @@ mod part;
 mod past_batch;
 mod period_file;
 mod prefix;
+mod presence;
 mod proving;
 mod reach;
 mod remembered;

@@ -235,3 +235,31 @@ fn a_served_pin_is_on_every_servers_disk_once_the_command_returns_and_until_it_e
         assert_eq!(is_served(), if end.is_empty() { Value::Null } else { json!(false) });
     }
 }
+
+/// Both once went by the policy alone, which knows nothing of damage.
+#[test]
+fn a_batch_that_cannot_be_rebuilt_is_not_confirmed_by_pin_or_pins() {
+    let shell =
+        Shell::with_cluster("--ledgers 1 --relays 0 --provers 1 --auditors 1 --slice-bits 2");
+    // A scrub would mend it.
+    shell.configure("ledger-1", "settings.keeper.scrub_bytes_per_s = 0");
+    let _up = shell.up();
+    stream(&shell, 1..=5);
+    shell.run("pin -c c --batch 2").succeeds();
+    let pins = || shell.run("pins -c c --json").json(0);
+    let lose = |name: Name| fs::remove_file(shell.path(&format!("c/store/{name}"))).unwrap();
+
+    let part = Name::Part(Layer::Snapshot(Life::Lasting, BatchNumber::GENESIS), 0);
+    let file = shell.path(&format!("c/store/{part}"));
+    let sound = fs::read(&file).unwrap();
+    fs::write(&file, Vec::from_iter(sound.iter().map(|byte| byte ^ 1))).unwrap();
+    shell.run("pin -c c --batch 4").fails_with("batch 4 cannot be rebuilt");
+    lose(part);
+    assert_eq!((&pins()["missing"], &pins()["rebuildable"]), (&json!([2, 4]), &json!([])));
+
+    fs::write(&file, sound).unwrap();
+    shell.run("pin -c c --batch 4").succeeds();
+    assert_eq!(pins()["missing"], json!([]));
+    lose(Name::Batch(BatchNumber(3)));
+    assert_eq!(pins()["missing"], json!([4]));
+}

@@ -11,16 +11,18 @@ use rootbook_client::trust_files::TrustFiles;
 use rootbook_control::Control;
 use rootbook_protocol::{BatchId, BatchNumber, Cosignature, Header, Root};
 use rootbook_rpc::newest::{PATIENCE, newest};
-use rootbook_store::{Command, Layer, Life, Name, Policy, Term};
+use rootbook_store::{Command, Kept, Policy, Term};
 use serde::Serialize;
 use serde_json::json;
 
+use super::rebuild::each_slice;
 use super::{Asker, AskerFlags, BatchFlags, calendar, describe};
 use crate::commands::ClusterFlag;
 use crate::commands::earlier_trust::published_by;
 use crate::output::{Output, harmless, note, time, with_causes};
 
 const ROWS_AT_ONCE: usize = 16;
+const CHECK: &str = "Run `rootbook check --store`, and keep any backup.";
 
 /// For reasons that come from other machines.
 fn as_harmless(error: anyhow::Error) -> anyhow::Error {
@@ -161,11 +163,9 @@ impl Pins {
             let trouble = cosigned.doubt.map(|doubt| doubt.to_string());
             let is_served = kept.policy.served().contains(&batch);
             let row = Pinned::new(&header, until_ms, &cosigned.found, files);
-            anyhow::Ok(Pinned { trouble, is_served, ..row })
+            anyhow::Ok((Pinned { trouble, is_served, ..row }, loss_under(kept, batch).await?))
         });
-        let rows: Vec<_> = rows.buffered(ROWS_AT_ONCE).try_collect().await?;
-        let runs = kept.policy.runs().into_iter();
-        let runs = Vec::from_iter(runs.map(|run| [run.base, run.last.unwrap_or(newest)]));
+        let (rows, losses): (Vec<_>, Vec<_>) = rows.buffered(ROWS_AT_ONCE).try_collect().await?;
 
         let mut lines = Vec::new();
         if !rows.is_empty() {
@@ -173,18 +173,29 @@ impl Pins {
         }
         lines.extend(rows.iter().map(Pinned::line));
         let mut next = kept.policy.floor();
-        for &[first, last] in &runs {
-            if next < first {
-                lines.push(format!("There is a gap from {next} to {}.", first - 1));
+        let mut runs = Vec::new();
+        for run in kept.policy.runs() {
+            let (base, last) = (run.base, run.last.unwrap_or(newest));
+            if next < base {
+                lines.push(format!("There is a gap from {next} to {}.", base - 1));
             }
-            lines.push(format!("Every batch from {first} to {last} can be rebuilt."));
+            let first = kept.store.first_with_snapshot(run, last).await?;
+            if first != Some(base) {
+                let end = first.map_or(last, |first| first - 1);
+                lines.push(format!(
+                    "The store has lost the snapshot under batches {base} to {end}. {CHECK}"
+                ));
+            }
+            if let Some(first) = first {
+                lines.push(format!("Every batch from {first} to {last} is kept."));
+                runs.push([first, last]);
+            }
             next = last + 1;
         }
         let mut missing = Vec::new();
-        for &Pinned { batch, .. } in rows.iter().filter(|row| row.batch <= kept.policy.floor()) {
-            let name = Name::Manifest(Layer::Snapshot(Life::Lasting, batch));
-            if !kept.store.has(name).await? {
-                lines.push(format!("Batch {batch} is pinned, but the store lacks {name}."));
+        for (&Pinned { batch, .. }, loss) in rows.iter().zip(losses) {
+            if let Some(loss) = loss {
+                lines.push(format!("Batch {batch} is pinned, but {}. {CHECK}", harmless(&loss)));
                 missing.push(batch);
             }
         }
@@ -196,6 +207,14 @@ impl Pins {
             "newest": newest,
         });
         output.print(fields, lines.join("\n"))
+    }
+}
+
+async fn loss_under(kept: &Kept, batch: BatchNumber) -> Result<Option<String>> {
+    let run = kept.policy.run_of(batch).expect("a held batch has a run");
+    match kept.store.require_objects_of(run, batch).await {
+        Err(loss) if loss.calls_for_another_copy() => Ok(Some(loss.to_string())),
+        whole => Ok(whole.map(|()| None)?),
     }
 }
 
@@ -216,10 +235,10 @@ pub struct Pin {
 impl Pin {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let cluster = self.cluster.control()?;
-        let Asker { past, .. } =
-            Asker::exchange(Cluster::clone(&cluster), Way::ThroughNodes).await?;
+        let asker = Asker::exchange(Cluster::clone(&cluster), Way::ThroughNodes).await?;
+        let past = &asker.past;
         let files = published_by(&cluster)?;
-        let header = self.batch.find(&past).await?;
+        let header = self.batch.find(past).await?;
         let batch = header.batch;
         let now = Timestamp::now();
         let end = self.keep.and_then(|period| calendar::end_of(period, now)).map(calendar::unix_ms);
@@ -234,6 +253,15 @@ impl Pin {
                 harmless(&cause.to_string())
             ),
         };
+        // A scrub may take a year to get there, and by then no backup may be left to mend it from.
+        let rebuilt =
+            async { each_slice(&asker.rebuild(&header).await?, |_| (), |()| Ok(())).await };
+        if let Err(cause) = rebuilt.await {
+            bail!(
+                "batch {batch} cannot be rebuilt: {}. {CHECK} The pin stands until `rootbook unpin`",
+                as_harmless(cause)
+            );
+        }
         let is_served = self.serve || policy.served().contains(&batch);
         let row = Pinned { is_served, ..Pinned::new(&header, until_ms, &cosignatures, &files) };
         let mut text = format!("Pinned until {}.", row.until());
