@@ -41,6 +41,7 @@ pub use anchor::{Anchor, AnchorError};
 pub use node::Keys;
 pub use node::timings::{BatchTimings, Stage};
 pub use offline::genesis::{Genesis, found};
+pub use offline::known_notes::KnownNotes;
 pub use offline::old_log::{OldLog, Sealed, kept_tip};
 pub use offline::redo::{LostRows, Redoing, Redone};
 pub use offline::restore::{Inherited, is_unstarted, start_log};

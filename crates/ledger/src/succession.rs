@@ -65,7 +65,7 @@ impl SuccessionOrder {
                     newest: &newest.header,
                     max_rows,
                     signing_keys,
-                    stored_note: None,
+                    last_note: &rootbook_submit::LastNote::Lost,
                     record: record.as_ref(),
                 };
                 let checkpoint = first_checkpoint(inherited, edition, &marker);

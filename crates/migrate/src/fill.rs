@@ -236,7 +236,7 @@ impl Work {
         // A follower whose segments are still at genesis needs that table to open them.
         let genesis = self.notes.lock().front(BatchNumber::GENESIS).filter(|_| runs[0].base > 0);
         if let Some(genesis) = &genesis {
-            self.kept.store.put_batch(genesis, &[]).await?;
+            self.kept.store.put_batch(genesis, &[], None).await?;
         }
         let genesis = genesis.iter().map(|genesis| genesis.batch());
         let bare = stretches(genesis.chain(self.deltas.lock().iter().copied().filter(is_bare)));

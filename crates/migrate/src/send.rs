@@ -169,7 +169,9 @@ impl Work {
     async fn send_delta(self: Arc<Self>, header: Header) -> Result<()> {
         if let Some(batch) = self.sound_copy(&header) {
             self.send_assets(&header, &batch.assets).await?;
-            self.kept.store.put_batch(&batch.published, &batch.slices).await?;
+            let note = self.sources.iter().find_map(|source| source.notes().of(&header));
+            let note = note.map(|it| it.as_bytes());
+            self.kept.store.put_batch(&batch.published, &batch.slices, note).await?;
             self.deltas.lock().insert(header.batch);
             self.harmed.lock().remove(&header.batch);
         }

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use rootbook_feed::DeltaCacheFiles;
 use rootbook_io::{Disk, ReadOnlyDisk};
+use rootbook_ledger::{KnownNotes, OldLog};
 use rootbook_protocol::{BatchNumber, Cosignature, Digest, Encoded, Slicing};
 use rootbook_replica::SEGMENTS_FOLDER;
 use rootbook_store::{EvidenceFile, Promised};
@@ -36,6 +37,7 @@ pub struct Source {
     pub(super) cosigned: BTreeSet<BatchNumber>,
     /// Whether its files go afterwards, so that what the store does not keep is lost.
     pub(super) will_be_cleared: bool,
+    notes: OnceLock<KnownNotes>,
 }
 
 impl Source {
@@ -57,6 +59,7 @@ impl Source {
             cosigned: data.folder(BOARD)?.list()?.into_iter().filter_map(group).collect(),
             data,
             will_be_cleared: false,
+            notes: OnceLock::new(),
         })
     }
 
@@ -76,6 +79,17 @@ impl Source {
         Promised::read(&*self.data).unwrap_or_else(|error| {
             tracing::warn!("cannot read {}'s copy of the pins: {error}", self.name);
             None
+        })
+    }
+
+    /// What a ledger node's log has of the newest batches' notes.
+    pub(super) fn notes(&self) -> &KnownNotes {
+        self.notes.get_or_init(|| match OldLog::read(&*self.data, None) {
+            Ok(log) => log.notes,
+            Err(error) => {
+                tracing::warn!("cannot read the batches' notes in {}'s log: {error}", self.name);
+                KnownNotes::default()
+            }
         })
     }
 

@@ -11,8 +11,10 @@ use futures::{StreamExt, stream};
 use rootbook_admin::segments::Entries;
 use rootbook_admin::store::if_founded;
 use rootbook_client::folder::Platform;
+use rootbook_client::submit::{LastNote, Note, SavedNote};
 use rootbook_feed::{Batch, FeedClient, Sources};
 use rootbook_io::Host;
+use rootbook_ledger::KnownNotes;
 use rootbook_migrate::Source;
 use rootbook_objects::Objects;
 use rootbook_protocol::{
@@ -36,6 +38,8 @@ pub struct Chain {
     /// Its disk is the scratch folder.
     pub host: Host,
     pub kept: Kept,
+    /// From the anchor and old logs. No other source of a batch has its note.
+    pub notes: KnownNotes,
     cluster: Recovery,
     store: History,
     overlay: Arc<Overlay>,
@@ -153,6 +157,7 @@ impl Chain {
         let mut chain = Self {
             host,
             kept,
+            notes: KnownNotes::default(),
             cluster,
             store,
             overlay,
@@ -227,7 +232,8 @@ impl Chain {
         if batch.header().assets != self.newest.header().assets {
             self.kept.store.put_assets(batch.header(), &batch.assets).await?;
         }
-        self.kept.store.put_batch(&batch.published, &batch.slices).await?;
+        let note = self.notes.of(batch.header()).map(Note::as_bytes);
+        self.kept.store.put_batch(&batch.published, &batch.slices, note).await?;
         self.newest = batch.published;
         Ok(())
     }
@@ -293,6 +299,17 @@ impl Chain {
     pub async fn header_by_id(&self, id: BatchId) -> Result<Option<SignedHeader>> {
         let found = headers::first_where(&self.kept, self.newest.signed, |it| it.id >= id).await?;
         Ok((found.header.id == id).then_some(found))
+    }
+
+    /// As of the newest batch.
+    pub async fn last_note(&self) -> Result<LastNote> {
+        let header @ &Header { batch, id, .. } = self.newest.header();
+        Ok(match self.notes.last_at(header) {
+            LastNote::Lost if let Some(note) = self.kept.store.note_of(header).await? => {
+                LastNote::Saved(SavedNote { batch, id, note: Note::new(note)? })
+            }
+            known => known,
+        })
     }
 
     /// With another secret, the next batch would credit accounts that nobody has.

@@ -14,7 +14,6 @@ use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::config::Config;
 use rootbook_admin::papers::send_papers;
 use rootbook_admin::segments::owe;
-use rootbook_client::submit::Note;
 use rootbook_control::push;
 use rootbook_feed::CosignatureStore;
 use rootbook_io::{Disk, ReadOnlyDisk, inherit_owner, reached};
@@ -24,7 +23,7 @@ use rootbook_protocol::Header;
 use rootbook_replica::{SEGMENTS_FOLDER, segment_name};
 use rootbook_rpc::{Member, NodeKey, Role};
 use rootbook_signer::Signer;
-use rootbook_store::{HistoryStore, Promised};
+use rootbook_store::Promised;
 
 use crate::Recovery;
 use crate::chain::Chain;
@@ -59,12 +58,6 @@ pub struct NewLedger<'a> {
     pub work: &'a WorkFolder,
     /// Workers come first, so that a head with a log never meets one with an old disk.
     pub members: &'a [Member],
-}
-
-/// Without one, the anchor has the note, or the new ledger says that it is lost.
-async fn stored_note(store: &HistoryStore, header: &Header) -> Option<Note> {
-    let (front, _, note) = store.claimed_with_note(header.batch).await.ok()?;
-    Note::new(note.filter(|_| front.header() == header)?).ok()
 }
 
 impl NewLedger<'_> {
@@ -187,8 +180,8 @@ impl NewLedger<'_> {
                 .context("cannot give the store the rosters and trust files that it lacks")?;
         }
         let newest = *chain.newest().header();
+        let last_note = chain.last_note().await.context("cannot read the newest batch's note")?;
         drop(chain);
-        let stored_note = stored_note(&store, &newest).await;
         let max_rows = cluster.max_rows_to_restore().await?;
 
         let drafts = places.par_iter().zip(self.members).map(|(data, member)| {
@@ -216,7 +209,7 @@ impl NewLedger<'_> {
             newest: &newest,
             max_rows,
             signing_keys,
-            stored_note: stored_note.as_ref(),
+            last_note: &last_note,
         };
         // A lost anchor takes a change of key with it.
         if let Some(added) = signing_keys.last().filter(|&&key| key != inherited.next_key(marker)) {

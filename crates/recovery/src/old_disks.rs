@@ -29,16 +29,18 @@ impl OldLogs {
         witnesses: &mut Witnesses,
     ) -> Result<()> {
         let read = async {
+            let lock = || folder.claim_data(|data| cluster.platform().lock_to_read(data));
+            let mut log = OldLog::read(&*lock()?, witnesses.anchored.last_slot.as_ref())?;
+            chain.notes.extend(std::mem::take(&mut log.notes));
             let mut headers = salvage_archive(folder, cluster, chain).await?;
-            let data = folder.claim_data(|data| cluster.platform().lock_to_read(data))?;
-            match Memory::read(&*data)?.contradiction {
+            match Memory::read(&*lock()?)?.contradiction {
                 Has(shown) => headers.push(shown),
                 HasNone => {}
                 Unknown => bail!(
                     "`contradiction` is damaged, and held a header that may be the newest. Copy it from another node, or remove it"
                 ),
             }
-            Ok((headers, OldLog::read(&*data, witnesses.anchored.last_slot.as_ref())?))
+            Ok((headers, log))
         };
         let (headers, log) =
             read.await.with_context(|| format!("cannot read what is left of {name}'s data/"))?;

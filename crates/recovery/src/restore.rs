@@ -20,7 +20,9 @@ use rootbook_admin::cluster::EXCHANGE;
 use rootbook_client::folder::Platform;
 use rootbook_client::submit::Rows;
 use rootbook_io::{Retry, reached};
-use rootbook_ledger::{NewLog, Reach, SILENT_WITNESS_WAIT, STORE, Sealed, Survivors, Why};
+use rootbook_ledger::{
+    KnownNotes, NewLog, Reach, SILENT_WITNESS_WAIT, STORE, Sealed, Survivors, Why,
+};
 use rootbook_migrate::Source;
 use rootbook_objects::Location;
 use rootbook_protocol::{BatchId, BatchNumber, Published, Root, SignedHeader};
@@ -351,6 +353,9 @@ impl Restore<'_> {
     ) -> Result<CaughtUp> {
         // The old ledger's last uploads may have landed since.
         chain.read_on().await?;
+        chain
+            .notes
+            .extend(anchored.last_slot.as_ref().map(KnownNotes::in_slot).unwrap_or_default());
         let mut witnesses = self.hear_everyone(chain.newest().batch(), anchored).await?;
         witnesses.numbers.push(("the store".to_owned(), chain.last_listed().await?));
         let logs = self.salvage(disks, chain, &mut witnesses).await?;

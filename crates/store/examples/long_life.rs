@@ -185,7 +185,7 @@ impl Ledger {
         let is_whole = drafts.len() as u64 > span.count();
         for (signed, (header, summary)) in headers.into_iter().zip(drafts).skip(1) {
             let published = Published { signed, table: vec![summary] };
-            store.put_batch(&published, &[self.delta(header.batch).into()]).await?;
+            store.put_batch(&published, &[self.delta(header.batch).into()], None).await?;
             for level in [Level::Small, if is_whole { Level::Large } else { Level::Medium }] {
                 let own = RUN.span_of(level, header.batch);
                 if let Some(ended) = own.filter(|own| own.last == header.batch) {

@@ -177,7 +177,7 @@ async fn fill(kept: &Kept, mut published: Published, batches: u64) -> Result<()>
         header.batch += 1;
         header.table = SliceSummary::table_digest(&published.table);
         published.signed = header.sign(&key(LEDGER_SEEDS[0]));
-        kept.store.put_batch(&published, &slices).await?;
+        kept.store.put_batch(&published, &slices, None).await?;
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ use crate::checksum;
 use crate::error::{HistoryError, require};
 use crate::front::{Front, digests};
 use crate::history::Kept;
-use crate::names::Name;
+use crate::names::{COPIES, Name};
 use crate::spans::{Level, Span};
 use crate::store::{HistoryStore, Put, Stored};
 
@@ -86,6 +86,13 @@ async fn read_slices_and_more(
     Ok((found, rest))
 }
 
+/// All that a batch's own object holds.
+pub(crate) struct Whole {
+    pub front: Front,
+    pub slices: Vec<Bytes>,
+    pub note: Option<Bytes>,
+}
+
 /// A batch's own object. Making or checking one hashes the whole delta, so a caller that must not
 /// block does that apart from the store's calls.
 pub struct BatchObject {
@@ -145,8 +152,9 @@ impl HistoryStore {
         &self,
         published: &Published,
         slices: &[Bytes],
+        note: Option<&[u8]>,
     ) -> Result<(), HistoryError> {
-        self.put_batch_object(BatchObject::new(published, slices, None)?, |_| true).await.map(drop)
+        self.put_batch_object(BatchObject::new(published, slices, note)?, |_| true).await.map(drop)
     }
 
     /// The same. Another header under its name is mere damage unless it `is_genuine`.
@@ -220,25 +228,58 @@ impl HistoryStore {
         .await
     }
 
-    /// [`Self::claimed_batch`] for all slices, with the batch's note. That is left out if it is damaged,
-    /// which must not cost the batch.
-    pub async fn claimed_with_note(
+    /// Reads every byte of a batch's own object.
+    pub(crate) async fn check_batch(&self, header: &Header) -> Result<(), HistoryError> {
+        self.get(Name::Batch(header.batch), 0, |stored| self.read_whole(stored, header.batch))
+            .await?
+            .front
+            .expect(header)
+    }
+
+    /// [`Self::claimed_batch`] for all slices, with the batch's note. That is left out if it is damaged
+    /// in every copy, which must not cost the batch.
+    pub(crate) async fn claimed_with_note(
         &self,
         batch: BatchNumber,
-    ) -> Result<(Front, Vec<Bytes>, Option<Bytes>), HistoryError> {
-        let front_bytes = Front::bytes(self.slicing);
-        self.get(Name::Batch(batch), 0, |stored| async move {
-            let front = read_fronts(stored, front_bytes, 0, batch, 1).await?.remove(0);
-            if batch == BatchNumber::GENESIS {
-                return Ok((front, Vec::new(), None));
+    ) -> Result<Whole, HistoryError> {
+        match self.get(Name::Batch(batch), 0, |stored| self.read_whole(stored, batch)).await {
+            Err(damage @ HistoryError::Damaged { .. }) => {
+                let (front, slices) = self.claimed_batch(batch, 0..self.slicing.count()).await?;
+                tracing::warn!("batch {batch} is taken without its note, since {damage}");
+                Ok(Whole { front, slices, note: None })
             }
-            let all = 0..self.slicing.count();
-            let (slices, rest) =
-                read_slices_and_more(stored, &front, all, MOST_TRAILER_BYTES).await?;
-            let note = note_in(&rest).ok().flatten().map(Bytes::copy_from_slice);
-            Ok((front, slices, note))
-        })
-        .await
+            read => read,
+        }
+    }
+
+    /// From any sound copy that has one. The first may be from a writer that lacked it.
+    pub async fn note_of(&self, header: &Header) -> Result<Option<Bytes>, HistoryError> {
+        for copy in 0..COPIES {
+            match self.read_whole(self.copy_of(Name::Batch(header.batch), copy), header.batch).await
+            {
+                Ok(Whole { front, note: Some(note), .. }) if front.header() == header => {
+                    return Ok(Some(note));
+                }
+                Err(failure) if !failure.calls_for_another_copy() => return Err(failure),
+                Ok(_) | Err(_) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read_whole(
+        &self,
+        stored: Stored<'_>,
+        batch: BatchNumber,
+    ) -> Result<Whole, HistoryError> {
+        let front = read_fronts(stored, Front::bytes(self.slicing), 0, batch, 1).await?.remove(0);
+        if batch == BatchNumber::GENESIS {
+            return Ok(Whole { front, slices: Vec::new(), note: None });
+        }
+        let all = 0..self.slicing.count();
+        let (slices, rest) = read_slices_and_more(stored, &front, all, MOST_TRAILER_BYTES).await?;
+        let note = note_in(&rest).map_err(|problem| stored.damaged(problem))?;
+        Ok(Whole { front, slices, note: note.map(Bytes::copy_from_slice) })
     }
 
     /// Those from `first` to `last` in a small span's object. Nothing ties them to a header yet.

@@ -154,7 +154,7 @@ impl HistoryStore {
         for copy in 0..COPIES {
             let found = match self.objects.create(&name.of_copy(copy), bytes.clone()).await {
                 Ok(Creation::Created) => return Ok(Put { copy, creation: Creation::Created }),
-                Ok(Creation::Taken) => Stored { store: self, name, copy }.whole().await,
+                Ok(Creation::Taken) => self.copy_of(name, copy).whole().await,
                 Err(error) => Err(error.into()),
             };
             match found {
@@ -173,6 +173,10 @@ impl HistoryStore {
         self.put_unless(name, bytes, |_| Ok(false)).await.map(|put| put.copy)
     }
 
+    pub(crate) fn copy_of(&self, name: Name, copy: u8) -> Stored<'_> {
+        Stored { store: self, name, copy }
+    }
+
     pub(crate) async fn get<'a, T, F>(
         &'a self,
         name: Name,
@@ -182,7 +186,7 @@ impl HistoryStore {
     where
         F: Future<Output = Result<T, HistoryError>>,
     {
-        any_copy(first, |copy| read(Stored { store: self, name, copy })).await
+        any_copy(first, |copy| read(self.copy_of(name, copy))).await
     }
 
     /// Has keeper nodes do all of `work`, on a layer whose parts are of `part_depth`, if they can.

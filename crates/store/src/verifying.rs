@@ -182,7 +182,7 @@ impl HistoryStore {
         for slice in 0..self.slicing.count() {
             slices.extend(self.deltas(run, published.batch(), published.header(), slice).await?);
         }
-        self.put_batch(published, &slices).await
+        self.put_batch(published, &slices, None).await
     }
 }
 
@@ -471,7 +471,7 @@ impl Pass<'_> {
             Item::Assets(header) => store.assets(header).await.map(drop),
             Item::Batch(_, front) => {
                 if store.deal(Work::CheckBatch, front.header(), 0).await.is_none() {
-                    store.batch(front.header(), store.slicing.all()).await?;
+                    store.check_batch(front.header()).await?;
                 }
                 Ok(())
             }
@@ -524,7 +524,13 @@ impl Pass<'_> {
     async fn mend(&self, kept: &Kept, item: Item<'_>) -> Result<(), HistoryError> {
         let store = &kept.store;
         match item {
-            Item::Batch(run, front) => store.put_batch_from_blocks(run, &front.published).await,
+            Item::Batch(run, front) => {
+                // Only its note is damaged then, which no block has.
+                if store.batch(front.header(), store.slicing.all()).await.is_ok() {
+                    self.owner.fetch_again(item.name()).await;
+                }
+                store.put_batch_from_blocks(run, &front.published).await
+            }
             Item::Fronts(span) => {
                 let last = store.claimed_batch(span.last, 0..0).await?.0.published.signed;
                 store.pack_fronts(span, &self.owner.accept(&last).await?).await.map(drop)

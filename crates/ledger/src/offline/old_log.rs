@@ -8,6 +8,7 @@ use rootbook_io::Disk;
 use rootbook_protocol::{BatchId, BatchNumber, Header, HeaderHash, PublicKey};
 use rootbook_raft::{Entry, LogId, StoredLog};
 
+use super::known_notes::KnownNotes;
 use super::redo::LostRows;
 use crate::rules::chain::{Tip, anchored_seal_of};
 use crate::rules::command::Command;
@@ -22,6 +23,7 @@ pub struct OldLog {
     pub checkpoint_batch: BatchNumber,
     /// Each batch since. A later leader may have voided a seal that was never committed.
     pub sealed: Vec<Sealed>,
+    pub notes: KnownNotes,
     pub last: Option<LogId>,
     /// False for what a restore has just written, which knows nothing of any seal.
     pub has_run: bool,
@@ -55,10 +57,12 @@ impl OldLog {
         let StoredLog { checkpoint, entries, last, lost_up_to } = StoredLog::read(data)?;
         let (checkpoint_batch, has_run) =
             (BatchNumber::GENESIS, rootbook_raft::has_log_files(data)?);
-        let mut log = Self { checkpoint_batch, sealed: Vec::new(), last, has_run, lost_up_to };
+        let (sealed, notes) = Default::default();
+        let mut log = Self { checkpoint_batch, sealed, notes, last, has_run, lost_up_to };
         let Some(checkpoint) = checkpoint else { return Ok(log) };
         let mut state = Arc::new(State::decode(&checkpoint).ok_or_else(too_new)?);
         log.checkpoint_batch = state.batch;
+        log.notes.add_published(state.batch, state.last_note.clone());
 
         let mut pending = Pending::default();
         for Entry { id, command } in entries {
@@ -80,6 +84,7 @@ impl OldLog {
             {
                 let rows = LostRows { kind: submit.open.kind, chunks };
                 let closed_ms = submit.close.time_ms;
+                log.notes.add_sealed(header, state.last_note.clone());
                 log.sealed.push(Sealed {
                     batch,
                     id,

@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use rootbook_io::{Disk, Knowledge};
-use rootbook_protocol::{BatchNumber, Header, PublicKey};
+use rootbook_protocol::{Header, PublicKey};
 use rootbook_raft::{Checkpoint, LogId};
 use rootbook_rpc::SignedRecord;
-use rootbook_submit::{LastNote, Note, SavedNote};
+use rootbook_submit::LastNote;
 
+use super::known_notes::KnownNotes;
 use crate::rollback::{Memory, Reach, mark};
 use crate::rules::chain::Tip;
 use crate::rules::command::{LoggedRules, Ticket};
@@ -32,8 +33,8 @@ pub struct Inherited<'a> {
     pub max_rows: u32,
     /// Those that the nodes have, oldest first.
     pub signing_keys: &'a [PublicKey],
-    /// What the store has with the newest batch.
-    pub stored_note: Option<&'a Note>,
+    /// As of the newest batch, by the store, a backup or an old disk.
+    pub last_note: &'a LastNote,
     /// The newest, whose rules the new log begins with.
     pub record: Option<&'a SignedRecord>,
 }
@@ -50,12 +51,9 @@ impl Inherited<'_> {
     }
 
     fn last_note(&self, marker: &Slot) -> LastNote {
-        let Header { batch, id, .. } = *self.newest;
-        let anchored = marker.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
-        match self.stored_note {
-            Some(note) => LastNote::Saved(SavedNote { batch, id, note: note.clone() }),
-            None if anchored == batch => marker.last_note(),
-            None => LastNote::Lost,
+        match self.last_note {
+            LastNote::Lost => KnownNotes::in_slot(marker).last_at(self.newest),
+            known => known.clone(),
         }
     }
 }

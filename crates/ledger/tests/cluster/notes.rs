@@ -111,7 +111,8 @@ async fn the_anchor_and_the_store_have_each_batchs_own_note() {
     tokio::time::sleep(Duration::from_secs(3)).await;
     let store = History::new(cluster.store.objects(), LEDGER).current().await.unwrap().store;
     for (batch, expected) in (1..).zip([Some("one"), Some("two"), None, Some("")]) {
-        let (.., stored) = store.claimed_with_note(BatchNumber(batch)).await.unwrap();
+        let (front, _) = store.claimed_batch(BatchNumber(batch), 0..0).await.unwrap();
+        let stored = store.note_of(front.header()).await.unwrap();
         assert_eq!(stored.as_deref(), expected.map(str::as_bytes));
     }
 }

@@ -326,7 +326,7 @@ async fn with_another_header(signer: SigningKey) -> (Cluster, MemoryStore) {
 
     let (mut cluster, store) = start(Cluster::found(3)).await;
     let published = Published { signed, ..front.published };
-    open(&store).await.store.put_batch(&published, &slices).await.unwrap();
+    open(&store).await.store.put_batch(&published, &slices, None).await.unwrap();
     drop(tokio::spawn(cluster.submit(BatchId(1), changes(&traffic(BatchId(1))))));
     let _outcome = cluster.book(BatchId(1), &traffic(BatchId(1)));
     (cluster, store)

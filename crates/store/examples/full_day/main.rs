@@ -270,7 +270,7 @@ impl Ledger {
         self.published.table[0].open = Digest::of(&delta);
         let cells = Vec::from_iter(steps.iter().map(|step| step.subtree));
         self.sign(&cells);
-        store.put_batch(&self.published, &[delta.into()]).await?;
+        store.put_batch(&self.published, &[delta.into()], None).await?;
         let header = *self.published.header();
         self.samples.push((header, steps[self.samples.len() % steps.len()].sample));
         Ok((header, cells))

@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rootbook_protocol::{AssetList, BatchNumber, DecodeError, Encoded, Header, Reader};
 
 use super::Pass;
-use crate::batches::BatchObject;
+use crate::batches::Whole;
 use crate::cells;
 use crate::error::HistoryError;
 use crate::front::Front;
@@ -22,10 +22,9 @@ impl Pass<'_> {
         let from = &*self.source.store;
         match name {
             Name::Batch(batch) => {
-                let (front, slices, note) = from.claimed_with_note(batch).await?;
+                let Whole { front, slices, note } = from.claimed_with_note(batch).await?;
                 self.assets(front.header()).await?;
-                let object = BatchObject::new(&front.published, &slices, note.as_deref())?;
-                let _or_copied_before = self.to.put_batch_object(object, |_| true).await?;
+                self.to.put_batch(&front.published, &slices, note.as_deref()).await?;
             }
             Name::Manifest(layer) | Name::Part(layer, _) => self.layer(layer).await?,
             Name::Fronts(first) => {

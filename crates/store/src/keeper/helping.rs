@@ -143,7 +143,7 @@ impl HistoryStore {
                 expect(share.depth <= manifest.shape.part_depth)?;
                 made.cells = self.hash_snapshot_under(prefix, life, header, &manifest).await?;
             }
-            Work::CheckBatch => _ = self.batch(header, self.slicing.all()).await?,
+            Work::CheckBatch => self.check_batch(header).await?,
         }
         Ok(made)
     }

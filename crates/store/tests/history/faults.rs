@@ -133,7 +133,10 @@ async fn another_history_is_neither_written_over_nor_believed() {
     theirs.write_everything(&store).await;
     let before = memory.contents();
     let other = Err(OtherHeader(Box::new(theirs.batches[&BOUND].0.sign().signed)));
-    assert_eq!(store.put_batch(&ours.batches[&BOUND].0.sign(), &ours.delta(BOUND)).await, other);
+    assert_eq!(
+        store.put_batch(&ours.batches[&BOUND].0.sign(), &ours.delta(BOUND), None).await,
+        other
+    );
     assert_eq!(store.batch(ours.header(BOUND), "0-1".parse().unwrap()).await.map(drop), other);
     assert_eq!(store.front(ours.run, ours.header(BOUND)).await.map(drop), other);
     assert_eq!(store.deltas(ours.run, BOUND - 3, ours.header(BOUND), 0).await.map(drop), other);
@@ -190,7 +193,7 @@ async fn wrong_input_never_counts_and_does_not_keep_the_right_one_out() {
     }
     let published = ledger.batches[&BOUND].0.sign();
     for slices in [ledger.delta(BOUND - 1), ledger.delta(BOUND)[..1].to_vec()] {
-        assert!(matches!(store.put_batch(&published, &slices).await, Err(Mismatch(_))));
+        assert!(matches!(store.put_batch(&published, &slices, None).await, Err(Mismatch(_))));
     }
     ledger.upload(&store).await;
     ledger.check(&store, ledger.run, 1).await.unwrap();

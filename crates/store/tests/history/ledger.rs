@@ -103,7 +103,7 @@ impl Ledger {
     ) -> Result<(), HistoryError> {
         let (draft, model) = &self.batches[&batch];
         store.put_assets(self.header(batch), &model.assets).await?;
-        store.put_batch(&draft.sign(), &self.delta(batch)).await
+        store.put_batch(&draft.sign(), &self.delta(batch), None).await
     }
 
     pub async fn upload(&self, store: &HistoryStore) {

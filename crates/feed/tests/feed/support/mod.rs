@@ -145,7 +145,7 @@ impl Cluster {
         let slicing = chain.batches[0].header().slicing;
         let store = self.history().found(slicing, policy).await.unwrap().store;
         for batch in &chain.batches[1..] {
-            store.put_batch(&batch.published, &batch.slices).await.unwrap();
+            store.put_batch(&batch.published, &batch.slices, None).await.unwrap();
         }
     }
 

@@ -180,5 +180,5 @@ pub(super) async fn put(store: &HistoryStore, batch: &Batch) -> Result<(), Histo
     if batch.published.header().hands_over() {
         store.put_headers(&[batch.published.signed]).await?;
     }
-    store.put_batch(&batch.published, &batch.slices).await
+    store.put_batch(&batch.published, &batch.slices, None).await
 }

@@ -244,7 +244,11 @@ impl Ledger {
     }
 
     async fn append(&self, batch: Batch) {
-        self.history.unfounded(slicing()).put_batch(&batch.published, &batch.slices).await.unwrap();
+        self.history
+            .unfounded(slicing())
+            .put_batch(&batch.published, &batch.slices, None)
+            .await
+            .unwrap();
         self.archive.append(batch).await.unwrap();
     }
 

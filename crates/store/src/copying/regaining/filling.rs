@@ -219,7 +219,7 @@ impl<'a> Filling<'a> {
             for Unpacked { published, slices } in deltas {
                 if lacking.remove(&published.batch()) {
                     has_worked(self.pass.assets(published.header()).await)?;
-                    self.pass.to.put_batch(&published, &slices).await?;
+                    self.pass.to.put_batch(&published, &slices, None).await?;
                 }
             }
         }
