@@ -387,7 +387,7 @@ paths:
       operationId: getSeal
       tags: [ledger]
       summary: The newest batch whose seal is in this node's log
-      description: No batch later than the greatest of a majority's answers has been published. The monitor gets 403.
+      description: No batch later than the greatest of a majority's answers has been published. The monitor, the admin, the approver and keepers get 403.
       security: [member: []]
       parameters:
         - $ref: "#/components/parameters/Seen"
@@ -732,7 +732,7 @@ paths:
       operationId: getHealth
       tags: [operating]
       summary: Whether the process serves HTTP
-      description: Every members' port answers this too, to any member but the backup and the desk.
+      description: Every members' port answers this too, to any member but the backup, the desk and the approver.
       responses:
         "200":
           description: It does.
@@ -745,7 +745,7 @@ paths:
       operationId: getReadiness
       tags: [operating]
       summary: Whether a load balancer should send users here
-      description: Every members' port answers this too, to any member but the backup and the desk, for its own role. On the public port, `OPTIONS` gives 204 or 503 likewise.
+      description: Every members' port answers this too, to any member but the backup, the desk, the admin and the approver, for its own role. On the public port, `OPTIONS` gives 204 or 503 likewise.
       responses:
         "200":
           description: It has caught up since it started, holds the latest 100 roots and has not halted. It may be stale. On the public port, some server also answers it for every key range that it lacks.
@@ -1103,7 +1103,7 @@ components:
       properties:
         batch: {$ref: "#/components/schemas/BatchNumber"}
         root: {$ref: "#/components/schemas/Bytes32"}
-        stale: {type: boolean, description: The server could not tell that it was within 2 batches of the ledger.}
+        stale: {type: boolean, description: The server could not tell that it was within 2 batches of the ledger. With cosigned=true it is also set if a later root exists.}
         balances:
           type: array
           description: 'One for each tag, in order. "0" means absent.'

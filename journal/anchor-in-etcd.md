@@ -40,20 +40,3 @@ A write still passes through etcd's leader. With round trips of 12, 20 and 30 ms
 
 It is the cluster's id, with the key and revision of slot 0. `etcdctl snapshot restore` with the same addresses and token gives the same id, so that is an anchor put back, and no copy. The guide says to use a new token.
 One URL that names members of two clusters is refused as soon as both have answered.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### The anchor in etcd
-
-The leader notes etcd's members and the length of its log every 10 s. If most members are gone since, as after `--force-new-cluster`, or a snapshot was restored, etcd stands in for no witness: the next cold start waits for them, and `restore` asks for `--absent`. The same holds while there is no such note, as at the first start after an upgrade, or if the user is denied `Status`.
-If the named members are of several clusters, a node hears the one that most of them belong to, or else the one with the anchor.
-
-- Put [etcd's variables](../docs/reference.md#the-store) in `store.env`, for a user who may read and write the prefix, and ask for `Status`.: etcd 3.5.28 to 3.5.31 and 3.6.0 to 3.6.11 give `Status` only to the role `root`, and `init` warns if it is denied. `restore --drill` needs the variables too. Relays and proof servers never use the anchor, and need none.
-- Set `--auto-compaction-retention=24h`, and do not lower `--max-request-bytes`.: Ledger nodes keep the newest 200,000 slots, and compact all of etcd up to the oldest. If that is denied, they log a warning, and etcd fills.
-- Never put etcd back under a running ledger. Restore a snapshot with a new `--initial-cluster-token`, and then [replace the anchor](../docs/runbook.md#the-store-or-its-anchor).: With the old token only the length of its log shows it, and a snapshot of every member's disk is [never noticed](../docs/known-issues.md#forks).
-
-### The store
-
-Renewed certificates are read once a connection fails. etcd keeps the newest 200,000 slots, and ledger nodes compact it up to the oldest of those.

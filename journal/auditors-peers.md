@@ -51,25 +51,3 @@ A hop takes up to 3 s to publish and 3 s to read, so a minute covers a chain of 
 - A change to `[peers]` needs a restart. All buckets are read with the process's one set of keys, so give a peer's by its public HTTPS address.
 - A handover from before an auditor had `[peers]`, and before its last hundred batches, comes from a relay's list.
 - No alert rule uses `rootbook_peers{state="silent"}` yet.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Watch other auditors
-
-In place of `listen`, or as well, `publish = "s3://our-bucket/rootbook"` puts the bulletin in a bucket. It needs to put and delete two objects.
-
-Each publishes its signed heads every 3 s, and no slice, tag or balance. A fork halts both auditors, and then those that watch them. A peer cannot halt you without the ledger's signature. Auditors of earlier releases, and those in Python and TypeScript, do not take part.
-
-| A peer is | Meaning |
-|---|---|
-| `agreed` | Its head is yours too. |
-| `ahead` | It is compared when you reach its batch. |
-| `contradicted` | The ledger is at fault, and your auditor has halted. |
-| `unknown` | It shows something that your trust file does not pass, or you hold no batch in common. |
-| `silent` | It has signed nothing that you could fetch for a minute. Find out why, since the exchange may be keeping you apart. Alert on `rootbook_peers{state="silent"}`. |
-
-### Comparing heads
-
-It exits 0 if the histories agree, 2 if it cannot tell, and 1 on a fork. That halts the auditors, unless the fork rests on a key that was declared stolen. An auditor keeps enough headers to compare another's heads from the last 12 days without the exchange's help, in up to 722 MiB.

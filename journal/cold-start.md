@@ -64,17 +64,3 @@ would cross file systems. Comparing device numbers first was set aside, since a 
 
 The same kind was in `init`, `backup` and `genesis`: a fresh volume holds `lost+found`, and so was "not empty". And a node that waits for `genesis` took an
 empty volume for data that it already had.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### The power
-
-With a folder, or before the first batch after `upgrade`, `anchor found --lost` or a move from a folder, they take no batch until every other server in the roster, even one that has never run, and enough auditors have [confirmed their history](../docs/guarantees.md#when-the-anchor-goes-back-too). With a folder, the first start waits for the servers too.
-With a new anchor they wait for the store too, which `dismiss` knows as `store`.
-They also wait for a relay or proof server that has lost its disk, which `status` calls `an empty disk` or `a new disk`. To avoid that, replace such a disk while the ledger runs.
-
-If a relay knows of a rejection that their disks lack, those are old, so [restore](../docs/runbook.md#the-ledgers-machines-were-put-back) the ledger. If you dismiss that relay instead, a call that was rejected can be saved.
-
-If they wait for a ledger node that is gone for good, start each once with `rootbook node c/ledger-1 --absent ledger-3`. Batches that only `ledger-3` held are lost.

@@ -68,22 +68,3 @@ The target was a tenth. The difference is no larger than that between runs. A to
 - A leaked secret is for ever. So is what a thief has read, and an open auditor or a proof server still sees the balance behind any tag that it is told.
 - A thief of the web tier's password gets any account's link until the password changes. The link service has no limit on its rate.
 - No single link can be withdrawn early. Shortening the time ends them all.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Giving users their links
-
-A link holds the account's proof key, which `rootbook key` prints alone, and the libraries have an `Issuer` for the same job. The key never changes and issuing needs no server, so make the link
-when a signed-in user asks, with the assets that they hold then. Each further `--url` names a proof server to which the page turns if the first is down.
-
-### Make links expire
-
-The service keeps no state, so run as many as you like. It reads `issuer/`, its passwords and its certificate again each second, answers `GET /healthz`, and does not limit its callers' rate.
-Without it, `link`, `key` and the libraries' `Issuer` add a token while `issuer/links-expire` exists. `links --last` writes that file, so copy it to each issuer. An issuer's clock must not be over a minute ahead of the proof servers'.
-
-- The time applies to links that are already out, so a longer one revives some. It therefore takes [two people](../docs/operator.md#require-two-people), where those are required.
-- A link's own assets need only a proof server. Any other asset needs a ledger node too, and each proof server passes on at most 1,000 such requests a second.
-- After a week with no ledger node, proof servers refuse new links with 503.
-- A running proof server that `links` could not reach keeps the old rule until it hears of the new one.

@@ -13,17 +13,3 @@ cores. Then, to find the entry's account, one core tagged every row again until 
 The sort also wrote all 64 slices to scratch files in order to use one, which at 56 bytes a row is 17 GB for 300
 million. It now keeps only the disputed slice. Both figures are of 16 shared cores: one run before, and the median of
 three after.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### When a node halts
-
-If it says that the file is damaged or false, try the auditor's own and each relay's copy in `data/evidence/`. If none holds, it shows nothing against the ledger: see whether the other auditors cosigned that batch. If the accuser is wrong, [resume](../docs/auditor.md#when-it-halts). If the ledger is wrong, stop it and tell the auditors. A signed header cannot be taken back, so found a new ledger from the books, and keep the old trust file for old receipts.
-
-### When it halts
-
-False totals that it finds while joining halt it with no evidence. An open auditor's evidence reveals the tags and amounts of one slice of one batch.
-
-If an auditor's own damage kept it from judging a batch that it can no longer go back to, it reports `batch N is unjudged` and waits. To give that batch up, remove `data/unjudged` and restart.

@@ -62,18 +62,3 @@ The signature comes after the anchor's write and cannot overlap it, since nothin
 - The vendor's library runs inside the node, so its crash is the node's. A call that never returns needs a restart.
 - An invitation of a ledger node, a change of key, `genesis` and a `restore` of lost batches need the HSM on the machine that runs them.
 - The keys of the authority, members and auditors are files.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Keep the signing key in an HSM
-
-run `signing-key add --hsm`, clone the key with the vendor's tool, and go on with `use`, which is refused until every ledger node can sign. `--hsm-key HEX` takes a key that the HSM has already, whose two objects share a `CKA_ID`.
-
-- Later keys go into the HSM too, unless you give `--no-hsm`. After `retire`, destroy the old key there.
-- Your machine needs the HSM for `init`, `genesis`, `signing-key`, `ledger add --invite`, and a `restore` that must sign a lost batch again.
-- A node whose HSM is away, or silent for 2 s, is `stale` and gives up the lead. It still votes, and comes back by itself. While no node can sign, batches wait.
-- If the next key is lost before `use`, run `signing-key add --replace`, which needs every ledger node, and go on with `use`.
-- A wrong PIN is tried only once. Correct the file, and the node goes on with no restart.
-- The certifying key in `issuer/` stays a file. It can show a false absence, but sign no header.

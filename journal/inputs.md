@@ -60,23 +60,3 @@ down, that the spec does not allow. A hand-written reader for each type would ha
 `Strict` wraps the deserializer instead, and so holds at any depth. It cannot see into tagged enums, which only our own
 nodes' answers use. TypeScript had the same kind in `2.0` and `-0`, which `JSON.parse` cannot tell from integers. Those
 have no vector, since the line protocol would lose the spelling on the way.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Input files
-
-The CSV reader takes what spreadsheets export: any usual separator, line ending and column order, [spare columns](../docs/exchange.md#other-columns), title lines, grouped thousands, `1E-8` and `(5)`.
-It refuses whatever would be a guess, with the line and the cause. With commas as the separator, the decimal mark is the point. Otherwise the first amount with only one reading decides, if it is in the first MiB.
-
-A large amount whose digits stop short of the units, as in a spreadsheet's `1.23E+8`, `123.5E9` or `1E+11`, is refused in CSV, quoted or not. Write every digit.
-Quote an account that has outer spaces, invisible characters or a backslash, which may be a database's escape, or that looks like a number that a spreadsheet has rounded, such as `1.745E+18`, or like one of its errors, such as `#N/A`. Put an empty row below a title.
-
-Half a batch is a valid batch, so a command refuses a file that stays open for writing for 5 s. Where it cannot tell, as on NFS or with another user's file, it waits until the file has not changed for 2 s. Such CSV, and
-CSV from a pipe, must end in a line break.
-
-### Other columns
-
-A spare column or JSON key is ignored, unless it may change what a row means, as `side`, `user_id`, `currency` or a deletion mark may. The file is then refused, with that column's name. Only common English names are noticed.
-Remove the column, or say which ones to read. All others are then ignored, so first give each debit a minus sign, and each deleted row a balance of 0.

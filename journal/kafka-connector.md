@@ -85,19 +85,3 @@ The ledger was on the same machine. Since batches are not pipelined, a far ledge
   Each stop now prints a checksum with the offset: of the record's time and bytes, or for lost offsets of the cut that they follow. A flag counts only where that fits, so the guess about why it was given is gone.
 - **The largest debit was held back, though a later and smaller one was the overdraft.** Shortfalls mended that, and the crawl with it.
 - **For `1,000` it advised `--decimal-mark`,** which it does not take. So did `stream`.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Reading a Kafka topic
-
-The ledger saves the offsets with each batch, so the command may be killed at any time, and needs no consumer group. A second one stands by, and takes over in about 3 s. An event is dropped if its id is among any partition's last 250,000 offsets.
-
-A debit that would overdraw waits up to 60 s for its credit, while later events pass it. Key events by the paying account to make that rare.
-On a bad event, a debit that stays uncovered or lost offsets, the command exits 1 and prints the `--skip` that passes over them. The flag names those very records by a checksum, so it is harmless if it stays on. Send any correction under a new id, and keep the topic's retention longer than any outage.
-
-While there are [limits](../docs/exchange.md#limits-on-batches), a batch spans at most 500 ms of its events' timestamps, and the connector gains on a backlog only while a batch takes under 500 ms to save.
-An event or a run of events that breaks a limit waits for an approval, even if its neighbours would offset it. Keep producers' clocks right all the same, since small deposits that are stamped over 500 ms apart are judged apart.
-
-It needs Read, Describe and DescribeConfigs on a topic of up to 256 partitions that is not compacted. `rootbook kafka --help` has the variables for TLS and SASL.

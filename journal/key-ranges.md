@@ -122,13 +122,3 @@ on a swamped disk. It now writes the folders at once.
 
 The benchmark's first run failed with "the proof leads to another root". It had taken the newest root from a proof
 server that may still have been behind its last submit. It now uses the root that the ledger gave, and waits for it.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Key ranges
-
-Split a role only when it does not fit one machine: allow 32 GiB for every 300 million entries. `init` takes `--ledger-ranges`, `--prover-ranges` and `--auditor-ranges`, and a running cluster can change:
-
-A node that lacks one worker computes nothing, so keep its machines together and upgrade them together. If new workers replace old ones, end with `ledger split --finish`.

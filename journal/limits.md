@@ -114,27 +114,3 @@ The slowest roots took 16 to 48 ms without limits, and 14 to 20 with them. `limi
 - A change of the approver's certificate needs its folder back in the cluster folder, as for any job. So does a new authority.
 - The simulator and the checker know only `most_in`. The other limits share its code, and are tested on real processes.
 - Reads of `--approvals` need the store's keys.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Limits on batches
-
-| Way in | States flows with |
-|---|---|
-| `submit`, `spool add` | `--flows FILE`, with the columns `asset,flow` |
-| Another writer of a spool | A line `# flows BTC=1.5,ETH=-2` in the checksum file |
-| `stream`'s close, or a Kafka event | `"flows": {"BTC": "-1.5"}` |
-| [HTTP](../clients/README.md#limits) | The header `rootbook-flows` |
-| Rust; Python; Java | `with_flows` or `set_flows`; `add_flow`; `addFlow` |
-| The PostgreSQL recipe | Rows in `rootbook.flows` |
-
-If a batch that breaks a limit is right all the same, whoever holds `approver/` can let it pass. That folder can do nothing else, and must be copied again after a change of certificates or ledger nodes, or a restore.
-
-An approval is for that id and exactly those rows, before or after their rejection. It needs the store, which keeps it for ever. It ends once that id or a later one is saved, or with a restore that makes new ledger nodes. Until then, `rootbook approve -c c --id 1042 --withdraw` takes it back.
-A spool and `rootbook kafka` then go on by themselves, and a `stream` must be started again. The connector writes the rows to approve in `exchange/awaiting-approval.jsonl`. No roots come while they wait.
-
-### Missing features
-
-- With limits set, the Kafka connector judges deposits apart if their producers' clocks stamp them over 500 ms apart, and can miss a passing peak over `most_owed`. The PostgreSQL recipe nets all trades between two calls of `close()`.

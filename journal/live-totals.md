@@ -34,17 +34,3 @@ A test build, 200,000 entries in 200 assets, 40 batches of 5,000 changes, on 32 
 | The auditor's metrics, read every 20 ms | 48 | 146 |
 
 The sum's cost follows slices times assets, and not entries. It was not timed with 10,000 assets.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Live totals and reserves
-
-`totals --follow` prints a line for each batch as it is published. An open auditor of every slice reads its own running node's folder. The exchange, with `-c c`, asks its proof servers, which check each batch's totals against its header.
-
-An alert is raised when a total is above `reserves`, or when one batch moves it up or down by more than `jump`. An empty field, or an asset that is not listed, is not watched. A listed asset in which nothing is owed gets a warning, in case it is misspelt.
-Without `--follow`, the command checks any one batch, and exits 1 on an alert. With it, the file is read again as it changes, so lower reserves raise an alert on an idle ledger too. That one goes only to standard error, until the next batch.
-With `--json`, each line has what `totals` prints, and a list of `alerts`. A reader that falls over 1,024 batches behind, or fewer with over 128 assets, is told which it missed. A total that moved by more than `jump` over that gap gets the alert `may have jumped`, and is in the next line's `moved_while_missed`, not its `alerts`. A jump that is undone within the gap does not show.
-
-For Prometheus, put the same file in the open auditor's folder as `reserves.csv`, and set its `monitor.listen`. The monitor cannot reach an auditor, so give that port a scrape job of its own. The rules `TotalOverReserves` and `TotalJumped` compare its metrics, which are exact to about 15 digits, and show no jump over batches that the auditor skipped.

@@ -65,23 +65,3 @@ Both include the wait until the survivors give up on their dead leader. Neither 
 - Survivors that are stopped, with their disks in the cluster folder, take the old way: their trees are not used.
 - An heir that is behind the retention cannot catch up. `restore` refuses before it changes anything, and makes new nodes once the survivors are stopped.
 - The rule has scenarios in the simulator, and is not in [the anchor's model](anchor.md#the-model) or the random search.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Most ledger nodes
-
-The survivors keep their trees, keys and log, so nothing is copied or restarted, and submits that were waiting go through. Each ledger node that does not answer leaves the roster, with its workers. The anchor is marked, so one that comes back, or was only cut off, can publish nothing. Wipe it all the same, since it holds the keys.
-
-If the command is cut short, run it again in the same folder. Afterwards replace every other copy of `c`: a `restore` from an older one that reaches none of today's nodes would give those up in turn.
-
-Until there are three again, losing one more stops the roots, and a lone survivor's results are checked only by the auditors. So for each new machine, run this, copy the folder there and start it. It gets its vote once it has caught up.
-
-A node that already runs with an empty disk stays a member, and so does one that has lost a worker or a worker's disk. Each gets its vote back by itself.
-
-- That the store is away, and offers `--absent store`: Bring it back. Or add that flag, which is your word that the `id` in `status` is the last that the exchange was told is saved.
-
-### If the survivors were behind
-
-The survivors may have missed a rejection too. The new key ends every call that was under way, so that none which was rejected can apply. A spool takes it up by itself, and a `stream` must be started again.

@@ -68,3 +68,14 @@ The pages on upgrading became the changelog's steps, and [one list of difference
 
 The guides' commands were typed from the pages into a release build, with loopback addresses, MinIO and etcd. That found two missing sentences: `auditor enrol` asks for `--require` on the trial ledger, and `sites` judges nothing until every machine has a site.
 It left out `cargo install`, the `rsync` and `ssh` lines of the installation, `kafka`, `explain` and `upgrade`. Tests run those, or forms close to them.
+
+## Putting the rules back, for 0.5.0
+
+A model that held the manual against the one of `76499c28` found that the second rewrite had dropped 21 promises, and left 23 contradictions. Another took a ledger live from the manual alone, and was stuck or misled in 21 places.
+The cut had kept the guides short, but an operator's rules were now in a journal that nobody is sent to.
+
+- The sections "Rare cases and details" of 36 entries became six pages in `docs/reference/`, by topic, and were deleted here. The guides gained only the newcomer's missing steps, and links. The sections that are left are mostly arguments, formats and prices.
+- A contradiction that needed only words was reworded. Where the program is the weaker, the promise stands, and [the known issues](../docs/known-issues.md) have a row.
+- The moved rules were reworded, and not tried again. No test holds them to the code.
+
+Not done: the reference still lists no flags, so no test holds them or their defaults. The times to the next root after each disaster were not measured again, and so were not put back.

@@ -161,25 +161,3 @@ came back with an old copy's roster, and the newest copy took it up and lost a p
 
 What is left: a member that has seen neither line takes whichever comes first, as does one with an unsigned roster. Commands then name it, and an operator gives it the right file.
 A hand edit that deletes the `# follows` line of the exchange's file has the same effect on a member that is behind. A test that did so failed in one run of four.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Restart, upgrade or replace a node
-
-If that node's folder is not in `c`, `move` prints a token for `rootbook join` on the new machine, where it starts with default settings and no data. For a ledger node, another must be running.
-After `move`, the old machine's node exits once the command or any server reaches it. Wipe one that was out of reach, since it holds the keys.
-
-If it says that history could be lost, mend the store, and keep that disk until it agrees. A damaged file of evidence is never stored, so remove it. Start a stopped relay before you wipe it, since it cannot be asked. `can-stop` does not cover an auditor's own history.
-
-### Change the members
-
-Cosigners are counted by name, so an auditor keeps its name for good. To change its key, enrol the new one under that name, start a node with it, and revoke the old with `--key`, which is refused until the new one cosigns. After `revoke --stolen --last-batch`, send the new `trust.json` to any auditor that follows no record, so that those which joined later [go back](../docs/auditor.md#going-back) to the voided batches.
-
-### Joining
-
-`enrol` asks for `--require N` if a receipt would otherwise need only half of the auditors or fewer, and `--group regulators` lets trust files demand that group. Check that `trust.json` is the one that the exchange gives its users, but for retired signing keys, which only yours lists. Give users the published one, and check their receipts with it, but never run a node of 0.3.0 on it: once a signing key is retired, that node stays `joining` from its next start until it has its own file again. The node downloads a snapshot, checks it against signed headers, and cosigns from its enrolment on, or from where receipts had stopped, however late it starts. It waits while its trust file lists other auditors but not its key.
-If the demand cannot be met without the newcomer, new batches have no receipts until it runs. To avoid that pause, enrol it with the old `--require`, start it, and repeat `enrol` with the higher one.
-
-To spread the work over several machines, make a key on each and have it enrolled with `--part-of NAME --slices 0-31`. The parts count as one auditor.

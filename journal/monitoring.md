@@ -52,19 +52,3 @@ Without it `status` took 42 to 71 ms of CPU, in six runs of a build installed th
 
 - Two faults in `[public]` named their field and not their file. The test asks for both.
 - On a phone, one figure's label wrapped and pushed its number out of line with its neighbour's.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Watch
-
-The monitor passes on every server's metrics. An auditor serves its own at its `monitor.listen`, and an outside one needs a scrape job for that. It has no login, so keep it on a private network. Nodes serve `/healthz` and `/readyz`, in plain HTTP too if you set `monitor.listen`. A stale proof server stays ready, so that a ledger outage does not empty your load balancer. One that is repairing a slice is not.
-
-### Alerts
-
-- `DamageFound`: The node found damage on a read or in its background scrub, and mends itself from its peers. If it recurs, replace the disk or memory. `rootbook check` examines a stopped node, and names missing segments too. It cannot see a cut in a log's last second, among cosignatures, in `totals.log`, or between two of an auditor's old milestones or `stretches`.
-
-### Find why a batch was slow
-
-The phases are `submit`, `compute`, `agree`, `anchor`, `relay`, `replay` and `cosign`. Clocks need not agree, but a backdated close shows as a long `submit`. Nodes keep these times in memory for about an hour, and `trace` exits 1 once none has them.

@@ -50,26 +50,3 @@ counted it. `status` now counts every lag from the newest batch that any server 
 
 Two of its other figures looked only at recent batches. An auditor that was over 100 behind kept its last good latency. And the age of
 the uncosigned roots looks back 20, so above four batches a second it never reached the alert's 5 s. The alert now also counts them.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Joining
-
-Back up `audit/key.pem`. Never restore an old `audit/data/`, which has forgotten what you cosigned: start it empty. It then goes on where it left off. If it has cosigned nothing in its present form and range, it begins at the later of its `from-batch-N` and `needed-from-batch-N` in `trust.json`. With neither it replays all that is kept, as does a founder, or one that was enrolled by an earlier release or while the ledger was down. To spare it that, enrol a next key for it, while the store answers.
-An auditor that was away, or finds damage, goes on from the store, and waits while that is silent or [lacks an object](../docs/runbook.md#an-object-in-the-store). It skips only batches that have left the ledger's [retention](../docs/operator.md#retention), seven years by default, and its cosignatures say so.
-
-### Replacing an auditor
-
-The old key ends at the newest batch, or any later one that it cosigns meanwhile, and the new one cosigns only later batches. Its group `from-batch-N` in `trust.json` says so. However late it first starts, it begins at that batch, from the store. If the old one had stopped, and no others can give its missed batches a receipt, `enrol` and `revoke` refuse, and print the `--last-batch N --not-stolen` to add. [Its statements then still hold](../docs/user.md#check-an-old-receipt). To give those batches up, name the newest instead. An auditor that has lost its `data/` can replace itself in this way, with a new key.
-
-If several are down, replace each with `--replaces`. The last one's successor then cosigns the batches that they all missed.
-A separate `revoke` and `enrol` end the same, in either order. A newcomer takes the seat that was left last, and begins after that auditor's last batch. If no seat is free it begins after every revoked auditor, or earlier where batches lack receipts that the others were counted on to give. If `enrol` comes first, verifiers of 0.3.0 count both for the batches in between. Pass on no trust file that raises a `last_batch` or lowers a `from-batch-N`.
-
-### Going back
-
-When a stolen key's revocation or a higher demand leaves earlier batches without receipts, the new `trust.json` lowers an auditor's `needed-from-batch-N`. If it joined after N, it replays the kept batches that lack both its cosignature and a receipt, and then cosigns them. It goes on cosigning new ones meanwhile, and halts on a wrong batch as ever.
-
-It replays an eighth of its slices at a time in a second tree, under `data/earlier/`. That takes about an eighth more memory and disk, or more with under eight slices. `status` does not show it, but the log says `it goes back to batches that receipts need` and `it has replayed the earlier batches`.
-An auditor of an earlier release does not go back. Enrol one more key for it, which begins at the first such batch.

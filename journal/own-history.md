@@ -83,15 +83,3 @@ A whole day was not run: it is 430 GB of deltas. By the last row, one asset shou
 spends about 250 ns on a change, which is its cache misses, so prefetching is the next thing to try.
 
 Two earlier tries at full size measured nothing. The disk was too small, so first the pin was refused and then the archive was pruned.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Answering without the exchange
-
-An open auditor of every slice can always state its newest totals with every other node down. To answer about earlier batches too, put `history_days = 30` under `[settings]` in `audit/node.toml`, and restart it. To end that, state `history_days = 0`.
-It keeps every batch that it accepts from then on for that many days, in `audit/data/history`, and no earlier one. A line that is missing, or lacks its line break, never shortens or ends a history.
-
-The proof key comes from the user or the exchange. The history has the [layout of the ledger's store](store-layout.md), and takes as much room for as many days. It begins with a copy of every entry from that store, checked against the accepted root, and the auditor then reads the feed twice.
-A full disk here drops nothing: recording waits while only 512 MiB and two segments are free, and catches up once there is room. Damaged files and late cosignatures are fetched again. An outage that outlasts the ledger's retention leaves a gap.

@@ -83,18 +83,3 @@ With 6 million entries and 20 batches of 50,000 changes, through a relay with a 
 |---|--:|--:|
 | `totals` | 1.12, 0.63, 1.03 s; up to 482 MB | 1.23, 0.72, 1.21 s; up to 632 MB |
 | `rebuild --out /dev/null` | 1.31, 1.32, 0.91 s; up to 660 MB | 1.43, 2.37, 0.76 s; up to 804 MB |
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Asking about the past
-
-`prove` reads only the entries near each one that it proves, at any age, and gives an ordinary receipt. For the latest 100 batches the exchange asks a proof server, which needs no store. Other questions wait up to 15 s for a new batch to be stored.
-
-`rebuild` checks every slice against the signed header, and lists tags, since the tree has no account names. An asset that a spreadsheet might change, such as `1E5`, gets a leading `'`.
-It writes no row of a slice before that check. So above 64 MiB a slice, up to eight slices wait in `TMPDIR`, at about 80 bytes an entry.
-
-These commands read the store through a relay, or failing that a proof server or a ledger node, and so need no keys to it. With `-c c --offline` they and `reconcile` open the store itself, and need no node. They cannot then know the newest batch, so they say where the history ends, and `prove` marks a receipt of that batch `stale`.
-
-An open auditor runs `pins`, `rebuild`, `totals` and, given `--proof-key`, `prove` and [`statement`](../docs/auditor.md#asking-about-the-past) with `--auditor audit` in place of `-c c`. It needs to reach only a relay. A batch that contradicts the headers it has accepted is refused, and halts it. Blind auditors cannot read the store. Only the exchange can pin, and only `unpin` ends a pin early. If the batch itself is [lost with the store](../docs/runbook.md#the-store-or-its-anchor), its pin comes back with it from a backup.

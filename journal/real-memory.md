@@ -101,41 +101,3 @@ So its cost is lost in the noise. **It has not run at full size, and a cycle of 
 2. Find what a ledger node waits for in a flood. Overlapping one batch's close with the next one's rows is the first guess.
 3. Give the overlay and old hashes huge pages of their own, so that nothing returned can split them.
 4. Read a segment that has been pushed out by `pread`. That cliff remains if another process takes the memory.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Memory
-
-A node sizes its tree to its share of the machine or control group. With less memory it reads its segments from disk and proves old roots more slowly, but gives the same answers.
-At 300 million entries, the tree takes 21 GB of 64 GiB and 5 GB of 32 GiB, with the segments cached. In 16 GiB it takes 1.3 GB and reads the disk. A node logs `needed_mib` if a window of the largest batches cannot fit. Auditors have [their own sizes](../docs/auditor.md#memory-and-disk).
-A proof server or auditor with a full disk follows until its changes fill its memory, and then waits for room.
-If other programs take the page cache that it counted on, batches can take seconds, so lower `replica.store.memory_mib` on a shared machine.
-
-Changes stay in memory until compaction rewrites their segment, once in `replica.store.fold_cycle_batches`. A shorter cycle leaves more page cache and makes a join quicker, but writes more to the disk.
-A node shortens the cycle by itself, to as little as an eighth, when its heap and its cached segments near its memory, or when a ledger node's disk lacks room for a cycle of deltas. `tree_cycle_changes` shows that.
-
-For batches of 500,000 at 300 million entries, give a ledger node 11 GB for its deltas, and a proof server 8 GB for `data/last-batches`, from which it restarts. Give relays an `archive.keep_bytes` of 12 GB, since the default then lasts only 85 s.
-
-### Settings
-
-- `replica.store.memory_mib` is what a node sizes itself to, by default its share of memory. It is no hard cap. Under 4,096, up to 512 of it are kept from the tree. Under 1,024, the tree gets half, and freed memory goes back at once, which slows batches. Under 128, the node warns that it may take more. A log's `needed_mib` is the tree's part.
-- `replica.store.usual_batch` is the batch size for which a proof server keeps old hashes. Raising it makes proofs of old roots quicker, and the tree shallower.
-- `replica.store.fold_cycle_batches` is the longest cycle of compaction, which bounds what a restart must replay.
-- `replica.store.cache_from_records` is the size, in entries and uncompacted changes, from which a slice gets a cache to restart from. A very large value turns caches off.
-- `replica.store.cache_up_to_batch` is the average of changes in a batch past which those caches are given up until the flood is over. Raising it makes a restart in a flood quicker, for more writes and disk.
-- `archive.keep_bytes` is the size of a feed server's cache of deltas. It also holds at most 4,096 files, and shrinks to leave 512 MiB and 1,024 inodes free. A ledger node keeps, beyond that, what is not stored yet and what its restart needs. Older deltas come from the store, and `archive.unpack_bytes` is the memory for those that only blocks still hold. With 0 that is half of a relay's memory, or 1 GiB on a ledger node, and it is taken only while a reader wants such deltas.
-- `replica.store.retained_versions` must be at least 100, except on an auditor, and `board.keep_batches` at least 200. The latest 100 roots need both.
-- `past` rations a proof server's answers about batches before the latest 100. `pinned_requests_at_once` bounds their queue, and `past.cells_in_line` the cells that wait to be rebuilt. `spare_roots` more roots stay in memory, so that a request which was made just in time needs no rebuild.
-
-### Sizing
-
-| To get the most from a node | Why |
-|---|---|
-| Give it a whole machine, or a set of cores with `taskset` or a cpuset, and `machine.share = 1`. | A ledger node then keeps each hashing thread to one core, which saved 9 ms a root. A proof server gives each core its own connections. |
-| Give a ledger node a disk of its own. | A root waits for the syncs of a majority. |
-| End users' TLS in a proxy that keeps its connections, with `--behind-proxy`. | A handshake costs as much as six proofs. |
-| Use Linux 6.12 or later. | Threads that answer requests can interrupt hashing sooner. |
-
-Ledger nodes and proof servers keep freed memory for five minutes, while there is room. `MIMALLOC_PURGE_DELAY`, in milliseconds, changes that.

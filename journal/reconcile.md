@@ -55,14 +55,3 @@ kept the contents was misread. What they showed:
 - An account in another Unicode normal form, or with a no-break space, is another account. That is the rule, and stays.
 
 [The times](runs/interface-times.md#the-exchanges-commands) are in the manual.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Reconciling
-
-This lists each entry on which a dump differs from that batch, which may be any that [can still be rebuilt](../docs/auditor.md#asking-about-the-past). It needs the store, unless `--unstored` lets a recent batch agree without it. The dump is sorted in `--scratch`, at about 60 bytes a row.
-The tree has no account names, so an entry that the dump lacks is named only if its account has another row there or in `--accounts FILE`. That search covers a million entries in 1,024 assets.
-
-In CSV output, a value that a spreadsheet would run or change gets a leading `'`. Programs should ask for JSON Lines, which is exact. `--accounts` refuses a list of ours with such an account.

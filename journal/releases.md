@@ -184,7 +184,7 @@ Each client was installed outside the checkout, passed a receipt of 0.4.0, and r
 - Any kept batch can be proved, on the public port too, and an auditor that was away skips none. With `--offline`, the exchange's commands read the store with no node running.
 - `restore` needs no backup, and has `--drill` and `--no-data`. `backup` takes a second bucket, `--follow`, `--mend` and `--offline`, and has the alert `BackupOld`.
 - [The anchor](../docs/design.md#the-anchor), in a folder, a bucket or [etcd](../docs/operator.md#the-anchor-in-etcd): `--store`, `--anchor`, `upgrade`, `anchor found` and the alert `AnchorFailing`.
-- [Restarts in seconds](restart-cache.md#rare-cases-and-details), from a cache beside each segment, with `replica.store.cache_from_records` and the log line `the start is over`. A proof server catches up ahead of auditors.
+- [Restarts in seconds](../docs/reference/nodes.md#how-a-node-starts), from a cache beside each segment, with `replica.store.cache_from_records` and the log line `the start is over`. A proof server catches up ahead of auditors.
 - [Sites](../docs/operator.md#several-sites): `HOST@SITE` in `init --hosts`, `sites`, `--site` on `can-stop`, `move` and each `add`, a line for each in `status`, and the header `rootbook-round-trips`.
 - [Disasters](../docs/runbook.md#disasters) has the commands for each loss. After a lost majority, `restore` alone puts the survivors back to work.
 - [`max-rows`](../docs/operator.md#raise-the-most-rows-in-a-batch) raises a running ledger's most rows in a batch.

@@ -63,27 +63,3 @@ The floor is about 0.4 s on those cores: 30 million hashes of two blocks, for th
 
 At 10 million entries, an auditor's background threads went from 13 to 19 ms of CPU a batch to 29 to 39, in three runs of each build. Most of that is the kernel's, for 64 appends and about 11 syncs.
 The writes are paid for by a cycle of compaction that is twice as long. By arithmetic a ledger node then writes 25 MB/s of segments and 14 of caches, where it wrote 50.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### How a node starts
-
-A ledger node, worker or proof server starts [in seconds](../docs/performance.md#faults) from its *restart caches*, `data/segments/*.cache`. A ledger of under about a million entries needs none, and an auditor that [holds leaves](../docs/auditor.md#memory-and-disk) has none. Each start logs its phases:
-
-```text
-the start is over ms=2858 phases_ms="archive:46 cosignatures:0 log:94 waiting:2 caches:2510 tables:94 hashing:1 pieces:0 replay:0 books:0 leader:85 rollback-check:0 catching-up:20"
-```
-
-| A long | Means |
-|---|---|
-| `waiting` | Raft's recovery, or the anchor |
-| `tables` | No feed server gave the signed tables, against which the caches are checked |
-| `hashing` | Some slices had no usable cache, so every record of theirs was hashed |
-| `pieces` | Some slices were downloaded |
-
-While batches average over 200,000 changes, nodes keep no caches, which would double their writes. A start then takes about five times as long. `replica.store.cache_up_to_batch` changes that limit.
-After a power cut, a busy node first reads its segments in order, so its start takes the disk's time for those and the caches. That shows in the phase `caches`.
-You may delete the caches of a stopped node. A node does so itself when its disk lacks room for a compaction, and logs `cannot write a cache`.
-A start from a cache reads no record, so damage in a segment is mended at its first read or scrub. To mend it at the start, delete that slice's cache.

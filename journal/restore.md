@@ -121,62 +121,3 @@ now has a test that fails without it.
 
 - A piece whose totals differ from the signed commitment is refused for ever, but is not evidence, since nobody
   signed the blinder that came with it.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Disasters
-
-`restore` takes 11 s more unless each old ledger node is stopped on the machine that runs it, or named with `--absent`. With survivors, it also listens for 7 s for a majority behind a cut. Only one with no survivor reads every entry. [Performance](../docs/performance.md#on-one-machine) has its time at full size.
-
-### Every ledger node
-
-With a backup, go on once it says to start the nodes. It then reads the whole store, mends it from the backup, and warns of what stays harmed. If it is stopped in that part, [check the store](../docs/runbook.md#an-object-in-the-store).
-
-With `--no-data`, each node reads its own entries from the store at its first start, as does each worker through the nodes, and is `down` until it has them. Start each ledger node together with its workers. Without it, the folders in `c` have the entries.
-
-No old disk can show that it holds every rejection. That is why every [`PUT`](../clients/README.md#a-file-in-one-call) needs a new ticket, for good. One serves for all later ids.
-
-A handover that `signing-key use` had made due still happens. If the anchor was lost too, `restore` says to repeat that command.
-
-### A batch that was not stored
-
-Proof servers and open auditors keep each batch in `data/last-batches/` until the store has packed it. A running proof server gives those back unasked. From a stopped one, or from an open auditor, copy that folder to `c/NAME/data/last-batches`.
-
-The anchor has those batches' ids and times. Where it was replaced and nobody kept their headers, `restore` searches for them, up to a billion guesses, which is about three headers.
-
-Stop any survivor first. It needs the gap's headers, from a relay or from an auditor's `data/headers` at `c/AUDITOR/data/headers`. With neither the file nor such a server, found a new ledger.
-
-### The store is away or full
-
-A folder, or a bucket at an endpoint of your own, [holds room back](../docs/reference.md#the-store), so that when full it still takes [a shorter retention](../docs/operator.md#retention), `pin` and `unpin`. That frees nothing in a bucket with versions or a lock, so grow it. Failing that, stop submitting, remove `recent/medium-blocks/` and `recent/snapshots/`, which only make reads quicker, and shorten the retention. Room comes back within ten minutes of the history's new start.
-
-### An object in the store
-
-If the store still lacks the anchor's newest batch after 10 s, it exits 2: that batch is lost there, or not stored yet. Keep the ledger's disks and the submitted files, run the ledger nodes, and check again.
-
-One in `kept/cells/` may just be removed. Never remove one in `kept/cosignatures/`, whose other records still count.
-
-Headers, rosters, trust files, evidence and cosignatures each have a *trace* in a folder `traces-of-*`, by which their loss is noticed and usually mended. To give up one that nothing has any more, or to remove evidence on purpose, first remove its trace, in the store and in backups. Backups then pass over a damaged pack of cosignatures with a warning.
-
-If the newest editions in `forever/policy/` have no sound copy, stop the ledger nodes and run `rootbook anchor found -c c --lost`, or [restore](../docs/runbook.md#every-ledger-node), which takes any that its backup has. The others' changes are lost, and nothing expires, not even a pin. Restart every server, repeat your last pins, and then set the retention again: the warning gives its earlier value.
-
-### The store or its anchor
-
-An etcd from `etcdctl snapshot restore` is a lost anchor too. Give that command a new `--initial-cluster-token`, so that no ledger node with an equally old disk can take the copy for the original. Then follow the steps below.
-
-If only recent batches are missing, the ledger nodes put them back. If they cannot, `status` says `the store lacks batch N` or `the store has no history`, and the queue grows.
-
-1. Check the endpoint and keys first. `--lost` is your word that no ledger node can ever reach that anchor again, and gives up what it knew. Up to two results that waited for it take effect once the new anchor holds them.
-   A place that is silent, denies access, takes no write or is not mounted must also be named with `--gone`, as the refusal says.
-2. Stop every ledger node. Run the first command below, with any `--lacks` that `status` gave, and `--store` for another place, repeating any `--anchor`. It keeps or moves an anchor that is sound, closes one that is shortened, refills the store from the nodes' caches, gives it their pins and any longer retention, and prints any gap. It ends the pins of batches that are lost there, and names them. Step 3 makes those pins again if the backup has their batches.
-   If those disks are on other machines, it says so, and with a sound anchor apart it exits 1. Copy out what it wrote, run `rootbook upgrade --node FOLDER --ahead` for a ledger node and its workers, and repeat this step.
-   Once it says that the ledger nodes may start, it reads the whole store, and exits 1 if an object must be [copied from a backup](../docs/runbook.md#an-object-in-the-store).
-3. If history is missing and you have a backup, [restore](../docs/runbook.md#every-ledger-node) with the second command. That brings back its batches, its pins, even those that were unpinned since, and its retention if that is longer.
-   It keeps all that the store has too, and names any batches and pins that a damaged object costs. Do so soon: once the store has packed a large block across the seam, that is packed again while the ledger is down.
-   Repeat any shorter retention or `unpin` that was meant. Keep the backup, and start a new one in an empty place.
-
-### The cluster folder
-
-Neither the store nor a backup has any key, so use [a copy of `c`](../docs/operator.md#back-up). Commands fetch the newest roster from the nodes, as `restore` does from the store and its backup too, and [say so if the copy is out of date](../docs/operator.md#change-the-members). With no copy of `admin/`, no member can be changed and no restore made.

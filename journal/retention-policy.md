@@ -77,22 +77,3 @@ A runtime of their own would own the connections that they open, and an upload t
 
 `crates/archive/tests/history/keeping.rs` races three keepers on a faulty store, kills them, and proves the floor and every hold each second. It found nothing. Review and tests of single faults found more:
 one damaged object of headers below the floor stopped the floor for good, and a lost first edition passed for an empty store.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Retention
-
-The store keeps every batch for seven years, or as long as `retention --keep` says. An older one goes, usually within a sixteenth more, unless it is pinned or among the latest 100. Headers stay for ever.
-Age is the time that the ledger has run, so no clock shortens it. **A shorter period removes batches from the store for good.** If any would go at once or within two hours, the command asks for `--drop-older`.
-
-`retention --keep` and `pin` need the anchor and most ledger nodes. Without them they exit 1, but may have taken effect. Nothing expires unless most ledger nodes answer. If one of three restarts while another is down, nothing expires until that one is back or removed, and `status` says so.
-
-A backup that sees a shorter period warns, and removes nothing until you run `backup --drop-older` once, even if it was set back. So after a mistake, set the retention back at once and [restore](../docs/runbook.md#every-ledger-node) from that backup. Then start a new backup in an empty place.
-
-### Hold a batch
-
-A *pin* holds one batch past the retention, with its cosignatures and the next batch's, until its `--keep` ends or you `unpin` it. Past the retention it takes about 43 bytes an entry. A ledger can have 10,000, and they survive a restore. `restore BACKUP` also brings back each of the backup's pins whose time is not up, so repeat any `unpin` that was meant.
-
-**After each `unpin` or shorter `pin` that was meant, run `backup --drop-older` once,** even if the pin came and went between two runs. Until then the backup warns and keeps that batch, and `restore` from it pins that again: with no end, or to the later date. If it has no snapshot of that batch, it removes nothing at all once the batch has expired.

@@ -53,20 +53,3 @@ elections take minutes, and so times nothing.
 
 Under systemd a node counts as started once it answers on its port. Waiting for `ready` was set aside: a ledger node
 waits for its peers, so one dead machine would have failed the others' boots.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Change keys
-
-Neither needs a restart, or a file copied to a server. Members' certificates never expire, so renew them on your own schedule. `renew` stops before it shuts the old keys out while any server is down: run it again later.
-Members that were not connected catch up by themselves. If an auditor of an earlier release or another program is running, `renew` names it and exits 1: send it `exchange/roster.toml`, and run the command again. Afterwards send that file to the desk, and to any stopped auditor that follows no record.
-
-To change the cluster's authority too, or the keys of jobs whose folders are on other machines, take these steps. So must nodes with read-only folders, which are given their keys as files.
-
-`exchange/`, `admin/`, `monitor/`, `backup/`, `approver/` and `desk/` are members too. The spool and the monitor take up new files by themselves, and a client of your own must do so before `retire`. Take a backup, then destroy the old signing key everywhere.
-
-**After `retire`, give each auditor that follows no record its own `c/NAME/trust.json`**, which keeps the retired keys. With the published one, a node of 0.3.0 stays `joining` from its next start.
-The published `trust.json` lacks the old key, and passes receipts from the batch after the handover, which `retire` therefore needs. Older receipts verify [with `earlier-trust/`](../docs/user.md#check-an-old-receipt). Keep that folder in copies of `c`, and publish it again after `retire --stolen` or a `revoke`, which tighten it.
-On a ledger from 0.3.0, issue users' keys again before the first `retire`: a link from before `split-keys` proves no absence at a later batch.

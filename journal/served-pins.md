@@ -94,15 +94,3 @@ The price is that a crowd's refusals are no longer quick. A lone caller's still 
 ## Next, in order
 
 1. Run 300 million entries on separate machines with the page, and with room on their disks.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Serve a crowd at a pinned batch
-
-Every proof server copies that batch to its own disk, and the command returns once all of them answer from it. Their copies outlast restarts, a new server makes its own, and they end with the pin. Up to 16 batches can be served.
-
-A copy takes 55 bytes an entry, and is begun only if half as much again would stay free. Otherwise the command exits 1 with the numbers, and that server begins once it has room.
-A check makes up to one disk read for each asset, so 5,000 a second on two servers need about 15,000 reads a second from each disk, or memory to cache the copy.
-To leave pins to servers of their own, set `index_mib = 0` under `[settings.served]` on the others, and give the first an address of their own.

@@ -54,30 +54,3 @@ so **the milliseconds are far above what an idle machine would give**, and say n
 | | etcd, with those timers | worst 10,117 |
 
 Each relay ended up reading a ledger node of its own site. Nothing here moves etcd's own leader: with that in site c, the floor is 60 ms.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Name the sites
-
-`ledger add`, `prover add` and `move` take `--site` too. An auditor with no site counts as outside all of them, so name any that you host: `rootbook sites -c c regulator@b`. A weak layout is named, and never refused. This one has its only open auditor in site b:
-
-`can-stop --site` also says no while any server has no site. Neither command knows where the store, the anchor or the exchange is.
-Sites are kept only in `exchange/sites.toml`, so run `sites` on each copy of `c` that you operate from.
-
-### Where the lead goes
-
-Nodes go by measured round trips, and not by the names of sites. Each follower reads a near source.
-
-The lead moves to the node from which roots would come soonest, counting the way from the submitter, to a majority and to the anchor. It moves about six seconds into a load, just after a root, and the log says `roots would come sooner from another node`.
-
-- The lead does not move for nearness between nodes that are under 3 ms apart.
-- A node that has lost the lead is not drawn back for 30 s, and twice as long each time, up to 32 minutes. One with a raised `election_min_ms` is never drawn.
-- A node that is still reading the anchor's slots, or cannot get one, declines the lead. If it wins an election all the same, it hands over to any willing node.
-- Long-running Rust and Python submitters tell their round trips, as [your own client](../clients/README.md) may. With any other, the lead moves only if that gains wherever the submitter is.
-
-### When a site is lost
-
-If two sites are lost for good, so are [most ledger nodes](../docs/runbook.md#most-ledger-nodes). An anchor in etcd goes with them, and the survivors cannot carry on under a new one.
-So [replace the anchor](../docs/runbook.md#the-store-or-its-anchor), restore as if [every ledger node](../docs/runbook.md#every-ledger-node) were lost, and `move` each lost one to a new machine.

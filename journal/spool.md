@@ -62,19 +62,3 @@ The first message for a missing file suggested renaming the next one to close th
 outright which id it followed. That invited the very skip that the chain prevents, and is now said only of plain names.
 
 [The times](runs/interface-times.md#the-exchanges-commands) are in the manual.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Going live without stopping trading
-
-The dump must be the books exactly as they were after batch 1040, which closed at that time. Earlier ids are no batches of the ledger, so `submit` and `outcome` call them `rejected`: never send their rows under a later id.
-
-### The spool folder
-
-A batch is sent only when it matches its checksum. A spool has one submitter at a time, which must be in its files' group. Where ids skip, name it `1057.after-1042.csv`, and to state the decimal mark, `1042.comma.csv`. It is dated by the checksum file's time, or by a first line there such as
-`# closed-at 2027-01-05T16:00:00Z`. One that states no time is dated no later than those behind it. Saved batches move to `saved/`, where you may delete those up to `stored_id`. The newest 10,000 or more stay there, and older ones move to subfolders such as `saved/1-10000/`. Past 1 GiB, the oldest go once they are stored and take more room than the disk has free.
-No batch is deleted before it is stored. With `--delete` it waits in `saved/until-stored/`, and one that cannot be moved on a full disk waits in place. `drain` does not wait for the store, so its last files go with the next run.
-
-Mend the batch with `spool add --replace`, or drop it by replacing it with one that has no rows. It keeps its close time and the id that it follows, unless you give others. One with rows also keeps its flows. The submitter then goes on by itself. On a full disk `STOPPED` may be empty. If a file changed after its id was saved, remove it and put the difference in a later batch.

@@ -77,51 +77,3 @@ It was an optimised build, on 32 cores with a load average of 110 to 190. Three 
 | On every core | 9.1, 8.3, 7.8 s | 44 to 51 |
 
 Sorting a round is still on one thread. On a statement of 520,000 lines and 48 MB, `verify` took 0.9 s and 22 MB, Python 6.0 s and 45 MB, and TypeScript 5.2 s and 91 MB.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### The period
-
-A time needs its zone, and means the last batch that closed before it. So a batch that closed exactly at midnight is in the day that begins then, and statements that share a moment neither overlap nor leave a gap.
-`--from-batch` and `--to-batch` name the ends by number, and `--from-batch 0` opens with genesis. With no end, a statement closes with the newest batch, and fails while that cannot be stored.
-Offline, or from an auditor, it closes with the newest whose cosignatures are stored, which takes about a minute. The command then says on standard error where the history ends.
-
-### What it shows
-
-| Signer | Key | Counts until |
-|---|---|---|
-| The exchange | The certifying key in `issuer/`, which can neither submit nor sign a header | `signing-key retire --stolen`. Make the statement again then |
-| A delegate: a proof server or [the support desk](../docs/exchange.md#the-support-desk) | Its own, under a mandate that a ledger node gives it for batches up to the newest | The same, or `prover remove --stolen` or `desk remove --stolen` |
-| An open auditor | The key that it cosigns with | `auditor revoke --stolen` |
-
-A statement of every asset holds the ledger's asset list. It also holds the account's proof key, unless the account has each of its assets at both ends. To show one asset alone, name it.
-
-### For a spreadsheet
-
-Times are in UTC. An account, asset or id that a spreadsheet would run or change gets an apostrophe before it. Amounts are exact in the file, but spreadsheets keep about 15 digits.
-
-### Many accounts
-
-This writes a numbered statement of every asset for each account in the file, into a new folder. `index.csv` comes last, and says whose each is.
-With `--out -` it prints JSON Lines instead, in any order, and on exit 1 the last line may be unfinished. In a folder, statements from the millionth on are in subfolders.
-
-For over 40,000 accounts, it first copies the period to the temporary folder, or to `--scratch`. That takes 150 bytes an entry and 8 a change, with 8 bytes of memory an entry, and leaves no file behind.
-If you lack the room, give `--at-once N`. That many accounts then share each pass over the store, at about 70 kB of memory each with 200 assets.
-
-### Every asset that an account holds
-
-`--all` fetches the asset list, checks it against the signed header, and has a balance or an absence proved for each name. So it finds an asset that a link leaves out.
-It prints a receipt for those that the account holds. With `--absences` the receipt keeps the rest, and `verify` tells any reader that nothing is left out. An account that holds nothing always gets that form.
-
-| Who | Learns the asset list |
-|---|---|
-| Anyone who reaches a proof server's public port, blind auditors included | Yes: each name, in the order that they were added, from the first batch that has a row in it. Book an asset that is still secret under a code name |
-| The reader of a receipt from `--all` | No, unless it has the absences. Then it holds the proof key too |
-
-At a batch that has left the latest 100, each asset costs a read of the store, so `--all` is slower there.
-
-### Look back
-
-- That is too much to list here: Name a shorter period or fewer assets. One list takes up to 50,000 changes, and two years of eight assets on an exchange that closes two batches a second.

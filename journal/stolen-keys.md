@@ -76,17 +76,3 @@ has only the certificate to tie a proof key to an account, and the thief's is th
 
 A ledger node now ignores a differing header under a retired key for a batch that its history holds. An auditor
 still halts on one. If it did not, an exchange could disown any fork by retiring the key that signed it.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### When a key leaks
-
-- An auditor's `key.pem`: Cosign, and if it is open, read the store and sign statements.: `auditor revoke --stolen --last-batch N`, with the last batch before the leak, and send every auditor its new `trust.json`. If later batches need that auditor and it has no other key, then enrol one.
-- A link service's password: Get any account's link.: Change the file of passwords.
-- A proof server's: Act in that role, and sign statements. Where links expire, make tokens for tags that he knows, for a week after its removal.: Add another, and `prover remove --stolen`.
-- The desk's: Read every account, and sign statements.: `desk remove --stolen`, and `desk add`. Proof keys that the thief fetched go on working, unless links expire.
-- A signing or certifying key: Show a false absence and sign statements; with a signing key, sign headers and so halt every auditor.: Finish any change of signing key that is past `use`, or give up an earlier one with `add --replace`. Then change the key, ending with `retire --stolen` and one more batch, which auditors need to join. Name [the keys that never leaked](lasting-evidence.md#rare-cases-and-details) in `--not-stolen`. Publish `trust.json` and `earlier-trust/`, copy out `issuer/`, and issue users' keys again.
-
-Stop any follower that was led onto a thief's chain, since its headers can halt the other nodes. It needs its own `trust.json` of `retire --stolen` and an empty `data/`. Do the relays first. Such a relay halts once it has that file. Until then Rootbook's own programs and clients refuse its batches, but other auditors may take them.

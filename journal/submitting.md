@@ -99,27 +99,3 @@ count, and neither does on loopback. The command now takes about 13 ms more CPU,
 
 **Tried and left.** Half of a small `submit`'s CPU samples were the kernel zeroing huge pages for the allocator. Without them the median was lower in five of six
 comparisons, and the best time no better, so a quiet machine must decide. `submit` still reads a pipe a MiB at a time, so up to that much is parsed after its end.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Submitting a batch
-
-`outcome` is about the id, so its `saved` may be of another submit's rows. To compare them, send yours again.
-
-A faulty file is `rejected` once the ledger has said that its id is not saved, and `unknown` otherwise. A batch is also `unknown` until its header is in `exchange/seen`, so keep that folder writable.
-
-While the submitting machine's clock is over 5 s behind the ledger's, a batch that states no time is not sent: it is `unknown`. Set whichever clock is wrong.
-`spool follow` and `stream` wait for that, say so on the status page, and correct the times that the slow clock gave.
-They can do so for a batch from the same machine since its last boot, if `spool add` or a running submitter saw it come. Mend any other first, with `--replace --closed-at`.
-
-### Streaming through a pipe
-
-Exit 1 names a batch to mend first. That batch's outcome is in its printed line, and not in the exit code. When it stops it closes its input, and exits once its lines are read. It waits out any outage, a full disk included. If ids skip, or `stream` is stopped or busy, ask `outcome` on the same machine and folder: otherwise a restart of the whole ledger can hide that the question came before the batch, and `stream` exits 2. Meanwhile input past 32 MiB waits in unnamed files in `c/exchange`, or in `--spill DIR`.
-
-### Submitting from your own code
-
-Both forms retry through failovers for 30 s from the close. A batch that you begin before taking the last one's outcome is pipelined: it is saved only if that one is. Eight are sent at once, and later ones wait for as long as the pipeline moves.
-One that is unknown is still sent while any of the next eight awaits its outcome. If more are unknown, send them again from the oldest.
-`stored_id` says which batches you need no longer keep. `Balances` and `open_balances` set balances in place of changing them, and `closed_at` and `close_at` state the time.

@@ -55,39 +55,3 @@ machine whatever the host does, and no time-out had to be changed. Its four minu
 
 One check was wrong at first: it looked for a log line about the hand-over, and there is none. It now demands that
 another node leads within 140 ms of the stop. An election cannot begin until 180 ms after a heartbeat, and those are 40 ms apart.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Install
-
-Build the Debian package with `packaging/build-deb`, and install it on every machine. It has `rootbook`, the test tools in `rootbook-tools`, the systemd units and the alert rules. It turns off `net.ipv4.tcp_slow_start_after_idle`, and raises TCP's largest buffers to 32 MiB. It starts and restarts nothing, and removing it keeps all keys and data.
-
-1. Once every node is `ready`, remove `c/*/data` and `c/*/genesis.json`, and keep the rest. To avoid copying large data, use `init --no-data`, and `rootbook genesis` as the user `rootbook` on each ledger machine.
-
-   Copy `auditor-N/node.toml` of your own auditors there too, for the monitor, and restart that when they change. Whoever writes batches to `/var/spool/rootbook` needs the group `rootbook`.
-
-Members talk over mutual TLS, but keep their ports behind a firewall, since a flood can fill one. A full public port makes room for addresses that hold little of it. A proxy hides those, so limit each user's rate there. Off loopback that port needs
-HTTPS or a proxy that ends it: set `certificate` and `key`, or `behind_proxy = true`, under `[public]` in `node.toml`. Renewed files apply within a second. With a certificate of your own, remove `public_authority` from `exchange/exchange.toml`.
-For port 443, add `CAP_NET_BIND_SERVICE` to the unit's `AmbientCapabilities` and `CapabilityBoundingSet`.
-
-### Behind a load balancer
-
-Start from the settings for [HAProxy](../packaging/balancers/haproxy.cfg) or [nginx](../packaging/balancers/nginx.conf), which turn away from a silent server. Prefer HAProxy, since under nginx an answer that takes over 2 s comes 4 s late.
-Any other proxy should check `/readyz`, keep its idle limit under 1,000 s, and repeat a failed call at another server. It needs no sticky sessions. While a whole [key range](../docs/operator.md#key-ranges) is down, every server that lacks that range fails the check.
-
-### In a container
-
-`packaging/build-image` makes an OCI image on Debian, with `buildah`. The image has only `rootbook`, that machine's C library and Mozilla's authorities, and runs as user 65532.
-It has no package list for a scanner, so build it again after security updates. Nodes have run from it under `buildah`, and not under a container runtime or a kubelet.
-
-`check`, `genesis` and an auditor's commands take `--data` too. The volume stands in for `data/`. Move any node's `data/` there first, also one from `restore`, since a node refuses to have two.
-Once `genesis` has run, remove `genesis.json` from the mounted files. If a volume is lost, start the node empty, and never run `genesis` again.
-New rosters go to the volume, so refresh the mounted files after a change of members.
-Use a bucket, or mount the one `store/` for every server: writable for ledger nodes, and read-only for relays and proof servers.
-
-### The store and its anchor
-
-**A folder** must be on a local file system with hard links, not NFS, and all ledger nodes must run as its owner. Under systemd, move `c/store` to `/var/lib/rootbook/` with the ledger nodes, and run `restore` and `anchor found` there, since any other copy is stale. Once the ledger has run, a start from a copy, or after a move to another file system, [waits for your word](../docs/runbook.md#the-power).
-A folder elsewhere needs `ReadWritePaths=` in a drop-in. The units of `ledger-1` to `ledger-32` reach the store and its keys. Those of `relay-N` and `prover-N` read it, up to 64. For any other, link `store.conf` or `store-reader.conf` from `/usr/share/rootbook/systemd/` into `/etc/systemd/system/rootbook-node@NAME.service.d/`.

@@ -46,17 +46,3 @@ Both have vectors.
 
 Pins hold none. The exchange derives them from the secret when it opens a statement, and an auditor's endorsement needs none.
 So a copy of a pin cannot open a header, and genesis, whose blinders are in no delta, is no special case.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Statements of totals
-
-A statement says what is owed in each asset, and verifies offline. Its cosigners must have been auditing since that batch, and one must be open. It takes one of two forms:
-
-- An open auditor writes an **endorsed** statement, which reveals only the totals. If the trust file demands several open auditors, each adds to the last one's file with `--join`.
-  Once its key is revoked, an endorsement needs [the trust file of its time](../docs/user.md#check-an-old-receipt). It stops counting if that key is stolen, so keep the batch pinned for another auditor to endorse.
-- The exchange writes an **opened** statement, which reveals each asset's total in each slice. For an asset with under about 500 holders that can be one person's balance, and two such statements can show one account's change. So `totals` refuses it without `--reveal-balances`.
-
-If the batch's own cosignatures are too few, a statement carries every header up to a later batch that has enough. That is at most 350,000 batches on, or about 200 MiB.

@@ -77,28 +77,3 @@ Firefox, so the committed tests stay with Chromium.
   that let it skip the link to its saved header, 413 on cosignatures, and a record limit that is no rule. Each now has
   a test, which failed when its bug was put back.
 - axe-core found no violation on five screens, light and dark. Nobody has tried the page with a screen reader.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Checking your balance
-
-While the auditors are behind, the page shows the newest batch that they have cosigned, if it is among the latest 100, and says how many later ones await them. `prove` does the same after 5 s, and marks the receipt `stale`.
-If the link's proof server is down or silent, a page that is open or saved turns to any others that the link names.
-
-### Look back
-
-Press "Pick an earlier time", and give a date and a time, in your own zone or in UTC. If the clocks went back over that time, the page asks which of the two you mean.
-A link can carry one too: add `&at=2027-01-01T00:00+01:00`, with the offset's minutes.
-
-### Save a receipt
-
-Where links expire, neither lets its reader look up later balances.
-
-A saved page checks nothing against a dropped trust file until you press "Yes, I trust it", and then uses no other that is dropped. So another ledger's receipt cannot pass by bringing its own. To change it, press "Choose your own trust file".
-
-### Check without trusting the exchange
-
-You may tighten [the trust file](../docs/spec.md#6-trust), for example with `"require": [{"at_least": 2, "group": "regulators"}]` if its auditors list that group. A receipt holds only the cosignatures that had arrived
-when it was made, so make it under the strictest file that it must pass.

@@ -53,17 +53,3 @@ An owed object fails both `backup` and `--verify`, which then says how far the b
 - A killed run left batches past a gap under the old policy, and the search for the newest batch jumped the gap. The first fix wrote the policy before the batches' own objects, but a restore needs those to make blocks again. The snapshot past the gap now goes first, and tells a reader to list.
 - A floor inside a large block [kept the backup out](bugs/floor-in-a-large-block-keeps-a-fresh-backup-out.md).
 - A restore did not undo a shorter retention that was still in force, unless the backup had run since.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### Back up
-
-`--offline` reads the store itself, and fails if a ledger node that answers within 2 s has stored more. A run reads back what its newest root rests on. `--verify` reads every byte, and `--mend` also copies again what is damaged. A backup that ends under a retired key needs its file from `earlier-trust/`. If the store has lost batches that the copy has, `backup` refuses: keep that copy, and start another. If it has [a damaged object](../docs/runbook.md#an-object-in-the-store), `backup` copies the rest, and both it and `--verify` exit 1 until that is made up for. It ends before a batch that the store has lost, and fails if over 32 follow that.
-
-Prove now and then that you could restore. A drill runs beside the ledger, and writes only to `TMPDIR`. Like `restore`, it reads the store together with any backup that you name, and says how far the backup goes alone. It does not try the witnesses, or the right to write.
-
-### Formats
-
-A backup holds `trust.json`, and the store's `recent/`, `kept/` and `forever/`. It has no anchor. Its notes in `swept/`, `spared/`, `unpinned/` and `owed/` say [what it keeps]() beyond the store, and what it lacks.

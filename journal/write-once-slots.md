@@ -60,26 +60,3 @@ A record is written again in place before it is synced. After a failed sync Linu
 | 3 | 2.5 / 12 | 7.9 / 24 | 8.9 / 24 | 8.6 / 20 |
 
 The contract passed on MinIO 2025.01.20 and on Moto 5.2.7. Amazon's, Google's and Azure's own services were not run, nor was a bucket with a lock. Their clients ran against a stand-in that gives their error codes.
-
-## Rare cases and details
-
-These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.
-
-### The store and its anchor
-
-- **The bucket** must exist, and honour create-if-absent. Keep it private, since it has every balance, though no account's name. Let nothing else delete, archive or rewrite an object under the prefix. On Azure, setting metadata counts as rewriting. Never put its server back to a snapshot. A replica of it is refused as a copy of the anchor. Run a single MinIO with `MINIO_FS_OSYNC=on`, or it confirms objects that a power cut can take. Rootbook guards only the anchor against that, on ext4 and XFS, by tagging each slot.
-- **An object lock** works, since nothing is overwritten, and a refused deletion is tried again later. Make the bucket's default about a week: seven years would keep `recent/` too, at ten times the bill. Rootbook sets no lock itself, so put any longer one on `kept/`, `forever/` and `anchor/` with the service's tools.
-
-`init` tries the store before it reads the books, and names any right or setting that is missing. Each ledger needs a prefix of its own, and an `init` that is killed in its last moment spends one:
-
-### The store
-
-`SSL_CERT_FILE` names the authority of a store with a private certificate. `AWS_VIRTUAL_HOSTED_STYLE_REQUEST` needs an endpoint that is the bucket's own host.
-A bucket of S3 Express One Zone is known by the `--x-s3` that ends its name. It can hold an anchor, but no history, since it does not list in order.
-
-### Move the store
-
-A backup's place is refused, and so is a move with over 10,000 unstored batches and no ledger disk in `c`. If writes to the old bucket get 5xx or silence, use [`--lost --gone`](../docs/runbook.md#the-store-or-its-anchor), which still copies what it shows.
-
-After a kill, run the command again. If the place already has history, it reads the whole copy back, and mends it from the old store. A repeat after it has finished founds one more generation, whose files must be copied out too.
-If a node finds "another anchor than its node.toml names", copy that file out again. If `c` is as old, `anchor found` finds the next anchor, or prints the flags that lead to it.
