@@ -201,6 +201,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [What the fixes after dcf91ee cost](cost-of-the-fixes.md)
 - [What the fixes after 19374bec cost](runs/cost-of-the-correctness-fixes.md)
 - [The testers' scripts at 0.4.0](runs/finds-at-0-4-0.md)
+- [Testers after 0.4.0](runs/testers-after-0-4-0.md)
 - [The baseline](baseline.md)
 - [The load generator](load-generator.md)
 - [Running the full load on separate machines](full-load.md)

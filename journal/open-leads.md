@@ -67,7 +67,6 @@ These were read in the code, unless they say that they were seen.
 
 | Lead | Ground |
 |---|---|
-| With batches 5 and 6 pinned and past the retention, a statement from 5 to 6 says that batch 6 is no longer kept, though `prove` gives it. | Seen. |
 | With the first of two relays frozen, `prove --desk` took 23 s, and 37 s with `--all`. The answers were right. | Seen. |
 | On a slow store, `statement` failed on the relay's limit of 256 connections. | Seen. |
 | `prove --offline --at` an unsettled time exits 1, and 2 by every other way. | Seen. |
@@ -83,7 +82,7 @@ These were read in the code, but for the last two.
 - `spool follow` exits if `exchange.toml` is unreadable for a moment, or `saved/` is on another file system.
 - While the database's clock is over 5 s fast, `follow` reconciles at each restart, and so cannot restart with the store away.
 - A restart of `spool follow` forgets when it first saw other programs' files, so those from a slow clock stay early.
-- PostgreSQL allows an `update` of `rootbook.changes`, and deleting a middle row of `rootbook.batches`. Their effect on `follow` was not run.
+- PostgreSQL allows deleting a middle row of `rootbook.batches`. Its effect on `follow` was not run.
 - A `PUT` with no ticket whose first answer was lost is told `fenced` on its retry, and never the first reason.
 
 ## Auditors and monitoring
@@ -92,7 +91,6 @@ These were read in the code, but for the last two.
 |---|---|
 | One auditor's requests for stored pieces took over 400 MB of a feed server, and there is no limit over all auditors. | Seen. |
 | In a long outage of the store, a returning blind auditor stays `joining` behind an emptied relay, though ledger nodes have the queue. | Seen. |
-| Proof servers and relays whose keys to the store are refused stay `ready`, and no alert named them in 150 s. | Seen. |
 | With too few outside auditors up for any receipt, `status` says that the others can do without each site. | Seen. |
 | The spool's log has a refused row's amount, which the status page hides. | Seen. |
 | Copying `key.pem` and then `cert.pem` logged an error. | Seen once. |
@@ -105,14 +103,13 @@ These were read in the code, unless they say that they were seen.
 **The anchor and `restore`**
 
 - An anchor that lacks only batches whose objects are damaged is moved as a sound one. A start still waits on their names.
-- Plain `anchor found` does not ask about a folder that is a copy, and the anchor that it founds does not either.
 - `move` counts a stopped node on this machine as knowing, though it may run from a copy.
 - `restore` does not compare the header of an auditor that is named in `--absent` with the store's for that batch. It now demands that flag for every running auditor of an earlier release, unless the anchor vouches.
 - `restore`'s refusal for running auditors of an earlier release says to start what is down, though they run. Seen.
 
 **The store and backups**
 
-- A stand-in for lost editions redoes no new run or regained history, which may then be swept. It can also revive an ended pin that has no snapshot.
+- A stand-in for lost editions redoes no new run, which may then be swept. It can also revive an ended pin that has no snapshot.
 - A put-back that loses only older packs of cosignatures is noticed after up to 600 s.
 - `backup` drops `--drop-older` after its first pass, even if that fails.
 - A roster or trust file that was replaced before the store ever had it is stored only by a running node, so a restore drops it.
@@ -138,6 +135,35 @@ These were read in the code, unless they say that they were seen.
 - After a killed and repeated `enrol --replaces --require`, a key that ends at batch 3 had the group `counted-0-to-39`, beside a successor from 4. That was seen, but not whether both can count.
 - With the store away and the relay restarted, `enrol --replaces` said that no feed server knows how far a running auditor has cosigned. Seen once.
 - `prover remove` counts a proof server that was added and has never run, since it goes by the roster.
+
+## From the testers of 0.4.0
+
+[Their runs](runs/testers-after-0-4-0.md) say what held.
+
+| Lead on clients | Ground |
+|---|---|
+| An `update` of an unsent row of `rootbook.changes`, by its owner, gets a wrong balance saved. The daily `reconcile` lists it. | Seen. |
+| Two rows of `rootbook.flows` whose sum passes the largest amount commit, and stop `follow`. | Seen. |
+| With account and asset swapped in a file, and limits set, `status` shows the account as an unlisted asset. | Seen. |
+| In Java, a batch that was open while the one before it was rejected, and then saved by another process, gets `after_rejected`. A repeat is saved. | Seen once. |
+| Java's `check` says to try again under an outdated trust file. After `retire --stolen`, it fails a link with a withdrawn certificate even for a balance that is held. Rust and TypeScript do neither. | Seen. |
+| In Java, a 507 while a batch is open makes its later submit `disk_full`. It leaves `seen.N` to root, and on a full disk says unknown for saved batches. | Read. |
+| `certificates renew` fails at first whenever a Python or TypeScript auditor runs, though both fetch rosters. | Seen. |
+| Those auditors take relays' addresses only from flags, so moving every relay would silence them. | Read. |
+| `spool add --replace` keeps the old flows, and its help does not say so. | Seen. |
+
+| Lead on operations | Ground |
+|---|---|
+| After a lost anchor, the drill of a backup named batch 130, and `restore` reached 135 with the followers running. | Seen. |
+| After a restore on a MinIO of four, the store still lacked one small block 16 s later. | Seen once. |
+| A power cut of a proof server during `certificates use` left it on the old authority, and `retire` refused. | Seen three times. It may be the known node that is down over such a change. |
+| An interrupted `split-keys` from 0.3.0 leaves a `trust.json.edited` that nobody edited. | Seen at 42 of 88 points. |
+| `pin --keep 6m` is six minutes, where `retention` refuses that unit. | Read. |
+| `restore` from a copy of `c` from before a `move` keeps that node's old `listen`. | Read. |
+| `remove` after an interrupted `add` may lose to that `add`, which lands later. | Read. |
+| `limits --approvals` sorts by each leader's clock, so a withdrawal may be listed after a later approval. | Read. |
+| A proof server does not repeat a failed save of the links' keys until they change. | Read. |
+| One `restore` took over 150 s, at a load of over 400 on a stalled disk. | Seen once. |
 
 ## Behind the changed checks
 

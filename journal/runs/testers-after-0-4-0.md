@@ -1,0 +1,52 @@
+# Testers after 0.4.0
+
+Models that wrote none of the product tested it as real processes on loopback, each for its own part. The machine was shared, with a load of up to 900, so nothing here speaks of speed. Books were small unless a row says otherwise.
+These are the testers' own reports. Their open finds are in [the known issues](../../docs/known-issues.md), and their leads in [the open leads](../open-leads.md#from-the-testers-of-040).
+
+## The release itself, `8fffa523`
+
+None saw a second header, a lost batch, or a wrong root, proof or receipt.
+
+### The tester of the record
+
+It recorded what clients sent and got back under random faults, and checked that against the promises. Its four finds all came from reading the code, and the random runs met none of them.
+
+| Ran | Result |
+|---|---|
+| Nine runs, with a folder, etcd and MinIO: 362 faults, 3,926 batches, 32,122 proofs and 2,858 receipts. They had limits, 548 approvals and withdrawals, 11,697 verdicts on expiring links, two signers, 8 sites down, 10 moves of the store, 7 restores from a backup and 2 lost majorities. | Known bugs showed in three runs, and nothing else. |
+| Four more runs | They failed in the recorder itself, and are not counted. Two of the nine also met a fault of the recorder's. |
+| Six runs of power cuts on XFS, under backups, restores, moves and changes of members and keys | Four held. One met the lost next key of an interrupted `certificates add`, and one failed in its own script. |
+| 30 kinds of falsified record | The checker caught each in at least one of three runs. One run missed two, which its restores excuse. |
+
+It did not reach Kafka, an HSM, `asset_not_allowed`, `/v1/tokens`, the link service, the truth of `can-stop --site`, a backup in a bucket, or a power cut under `join` or with two signers.
+
+### The tester of clients
+
+It found three hangs, in the Python and Java submitters.
+
+| Ran | Held |
+|---|---|
+| The spool (582 batches) and `stream` (2,843), with limits, approvals, kills, pauses, renewals and a full disk | 26 reconciled ids of each matched a model, and nothing unapproved was saved. |
+| Clock jumps of -600 s to a day under both, in 958 batches | None was dated over 6 s early. A fast clock in an outage dated some up to 13 s late. |
+| Python and TypeScript auditors through 167 random changes of keys, kills and wipes | No halt. Every fifth of 3,767 batches was checked, and had both cosignatures. |
+| Receipts of 13 batches across three changes of key | Rust, Python, TypeScript and Java agreed. |
+| PostgreSQL: four failovers under trades, and `pg_upgrade` from 15 to 18 with unsent batches | The ledger equalled the table each time. |
+| `reconcile` of 60 random dumps of about 72,000 rows | It listed exactly the model's differences. |
+| A million rows that were crafted into one of 64 slices | Auditors in three languages cosigned, and emptied nodes came back. |
+
+It did not reach power cuts under `stream` or those auditors, their going back across a change of key, a shared spool, NFS, the Rust library or the page.
+
+### The tester of operations
+
+It found a stall of MinIO's, two commands that cannot be repeated, and a loss of regained history.
+
+| Ran | Held |
+|---|---|
+| A MinIO of four with a compliance lock, in two runs of 200 s with expiry, pins and backups | Each ended in a restore from the backup, and every pin was proved. |
+| Ten power cuts of all four drives and every node | Roots were back in 4 to 21 s, with nothing lost. |
+| A locked bucket, with a short retention and `unpin` | A restore from a locked backup undid both, twice. |
+| TLS to MinIO and etcd | No key, secret or account was in the bucket or the backup, and no signed address in a log. |
+| About 560 power cuts at chosen syncs of `restore`, `backup`, `upgrade`, `move` and changes of members and keys | Each repeat finished the job. Cuts under `enrol --replaces` and `split-keys` gave finds, and are not counted. |
+| Eight runs beside nodes of `76499c28` | Each change worked or exited 1, and the upgrade then finished. |
+
+It did not reach upgrades from `19374bec` or `2124f31e`, partitions inside MinIO, cuts under `ledger split`, or anything large.
