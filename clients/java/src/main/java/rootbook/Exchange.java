@@ -20,6 +20,7 @@ import java.util.concurrent.TimeoutException;
 public final class Exchange {
   private final Ledger ledger;
   private final Duration patience;
+  private final Uploads uploads = new Uploads();
 
   /** Calls keep trying for 30 s. {@code cluster} needs only {@code trust.json} and {@code exchange/}. */
   public Exchange(Path cluster) throws IOException {
@@ -66,15 +67,19 @@ public final class Exchange {
 
   private OpenBatch open(long id, long after, Frames frames) throws IOException {
     require(id >= 0 && after >= 0, "an id cannot be negative");
-    return new OpenBatch(this, frames, start(new Submit(ledger, id, after, frames)));
+    return new OpenBatch(this, frames, uploads.add(new Submit(ledger, id, after, frames)));
   }
 
   private static <T> Future<T> start(Callable<T> work) {
     var task = new FutureTask<>(work);
+    inBackground(task);
+    return task;
+  }
+
+  static void inBackground(Runnable task) {
     var thread = new Thread(task, "rootbook");
     thread.setDaemon(true);
     thread.start();
-    return task;
   }
 
   /** Only the ledger can say "rejected", so anything else that ends the wait is "unknown". */

@@ -2,7 +2,6 @@ package rootbook;
 
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.concurrent.Future;
 
 /**
  * A batch whose rows go to the ledger as they are added. Closing it without {@link #submit} gives it
@@ -11,12 +10,12 @@ import java.util.concurrent.Future;
 public final class OpenBatch implements AutoCloseable {
   private final Exchange exchange;
   private final Frames frames;
-  private final Future<Outcome> outcome;
+  private final Uploads.Upload upload;
 
-  OpenBatch(Exchange exchange, Frames frames, Future<Outcome> outcome) {
+  OpenBatch(Exchange exchange, Frames frames, Uploads.Upload upload) {
     this.exchange = exchange;
     this.frames = frames;
-    this.outcome = outcome;
+    this.upload = upload;
   }
 
   /**
@@ -51,11 +50,12 @@ public final class OpenBatch implements AutoCloseable {
 
   private Outcome submit(long timeMs, boolean isStated) {
     frames.close(new Frames.Closed(timeMs, isStated, System.nanoTime()));
-    return exchange.await(outcome);
+    upload.start();
+    return exchange.await(upload);
   }
 
   @Override
   public void close() {
-    outcome.cancel(true);
+    upload.cancel(true);
   }
 }

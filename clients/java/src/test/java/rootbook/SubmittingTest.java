@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -179,6 +180,23 @@ class SubmittingTest {
     next.close();
     faults.get();
     assertEquals(new Outcome.Saved(id, cluster.rootOf("kim,BTC,10\ncounter,X," + 2000 * id + "\n")), last);
+  }
+
+  /** The later batches once took all of the leader's places, as they can after an outage. */
+  @Test
+  void manyOpenBatchesLeaveTheLeaderRoomForTheOneWhoseTurnItIs() throws Exception {
+    start("--ledgers 1");
+    var later = new ArrayList<OpenBatch>();
+    for (int id = 2; id <= 24; id++) {
+      later.add(payment(exchange, id, id - 1, 0));
+    }
+    // A batch that is let go has reached the leader by then.
+    Thread.sleep(2000);
+    assertEquals(saved(1, 1), pay(1, 1));
+    for (OpenBatch batch : later) {
+      assertInstanceOf(Outcome.Saved.class, batch.submit());
+    }
+    assertEquals(24, exchange.lastId());
   }
 
   @Test
