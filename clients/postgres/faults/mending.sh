@@ -10,6 +10,7 @@ faults=(
   mending_during_a_migration
   mending_while_a_partition_is_detached
   mending_while_the_store_is_away
+  mending_in_parts_that_need_approvals
   a_watch_with_an_older_snapshot
   a_watch_in_the_migration
 )
@@ -84,6 +85,24 @@ mending_while_the_store_is_away() {
   [[ $(./mend c 2>&1) == *'keep c/exchange/mended'* ]]
   # The ledger calls a repeat saved only if it has the very rows that a restore would ask for.
   rootbook submit -c c c/exchange/mended/1.jsonl --id 1 >/dev/null
+}
+
+# Batches go on closing, so another run would need another approval.
+mending_in_parts_that_need_approvals() {
+  go_live
+  printf 'asset,balanced\n*,yes\n' | rootbook limits -c c --set - >/dev/null
+  is_harmless 'update balances set amount = 9'
+  close
+  ./mend c >/dev/null 2>mend.log &
+  local mending=$!
+  for id in 1 2; do
+    await "grep -q 'rootbook approve .* --id $id$' mend.log"
+    close
+    (($(saved) == id - 1))
+    eval "$(sed -n 's/.* run: //p' mend.log | tail -n 1)" >/dev/null
+  done
+  wait "$mending"
+  catch_up
 }
 
 # The trade is not recorded, and commits after the snapshot of the batch that `watch` closes.
