@@ -235,6 +235,9 @@ end $$;
 create or replace trigger keep_on_delete after delete on rootbook.changes referencing old table as deleted
 execute function rootbook.keep_needed_changes();
 create or replace trigger keep_on_truncate after truncate on rootbook.changes execute function rootbook.keep_needed_changes();
+-- `renew_room` and `watch` update only their own transaction's.
+create or replace trigger keep_on_update after update on rootbook.changes for each row
+when (old.xact <> pg_current_xact_id() or new.xact <> old.xact) execute function rootbook.keep_needed_changes();
 
 -- It runs with its owner's rights, so roles that trade need no grant, and cannot write changes of their own.
 -- Most of its cost is in starting statements and expressions, so it has few: see journal/postgres-rate.md.

@@ -43,6 +43,8 @@ emptying_the_changes() {
   is_harmless "update balances set amount = 9 where user_id = '2'"
   fails_with 'still needs' sql 'truncate rootbook.changes'
   fails_with 'still needs' sql 'delete from rootbook.changes'
+  fails_with 'still needs' sql 'update rootbook.changes set change = change + 1'
+  fails_with 'still needs' sql 'update rootbook.changes set xact = pg_current_xact_id()'
   [[ $(sql 'select lines from rootbook.next_lines(0, null)') == *'"-91"'* ]]
   sql 'call rootbook.forget(1)'
   [[ $(sql 'select count(*) from rootbook.changes') == 0 ]]
