@@ -1,5 +1,6 @@
 """A ledger node's key must be the roster's."""
 
+import re
 import shutil
 from collections.abc import Iterator
 from contextlib import closing
@@ -54,6 +55,23 @@ def test_an_old_roster_gives_way_only_to_a_later_one_that_is_signed(
     keys.learn(new)
     keys.learn(old)
     assert keys.edition > first
+
+
+@pytest.mark.parametrize("since", ["added", "moved"])
+def test_a_leader_that_an_old_roster_does_not_lead_to_is_found(tmp_path: Path, since: str) -> None:
+    with closing(Cluster(init(tmp_path))) as cluster:
+        cluster.revive()
+        leader = next(node["name"] for node in cluster.status()["nodes"] if node["leader"])
+        own = shutil.copytree(cluster.folder / "exchange", tmp_path / "own/exchange")
+        old = re.sub(r"edition \d+", "edition 0", (own / "roster.toml").read_text(), count=1)
+        if since == "added":
+            old = re.sub(rf'\[\[members]]\nname = "{leader}"[^\[]*', "", old)
+        else:
+            old = re.sub(rf'(name = "{leader}"[^\[]*address = "[^:]*):\d+', r"\1:0", old)
+        (own / "roster.toml").write_text(old)
+        assert Folder(own.parent).ledger_nodes() != Folder(cluster.folder).ledger_nodes()
+        with Exchange(own.parent) as exchange:
+            assert isinstance(exchange.submit(Changes(), id=1, after=0), Saved)
 
 
 def test_an_open_connection_ends_when_its_key_is_retired(changed: Cluster, tmp_path: Path) -> None:

@@ -34,8 +34,8 @@ class Folder:
         """Without the byte-order mark that some editors add."""
         return (self.path / name).read_text("utf-8-sig")
 
-    def ledger_nodes(self) -> list[Node]:
-        members = self._members("ledger")
+    def ledger_nodes(self, later_roster: str | None = None) -> list[Node]:
+        members = self._members("ledger", later_roster)
         with self._roster_faults():
             require(members, "it lists no ledger node")
             listed = {text(one.get("name")): text(one.get("address")) for one in members}
@@ -72,9 +72,9 @@ class Folder:
             path = self.path / "addresses.toml"
             raise OSError(f"{path} is not a list of addresses: {error}") from error
 
-    def _members(self, role: str) -> list[dict[str, object]]:
+    def _members(self, role: str, roster: str | None = None) -> list[dict[str, object]]:
         with self._roster_faults():
-            members = array(tomllib.loads(self.read("roster.toml")).get("members", []))
+            members = array(tomllib.loads(roster or self.read("roster.toml")).get("members", []))
         return [one for one in members if isinstance(one, dict) and one.get("role") == role]
 
     @contextmanager

@@ -12,6 +12,7 @@ import aiohttp
 
 from ..errors import Refused
 from ..headers import SignedHeader
+from ..roster import MAX_ROSTER_BYTES
 from ..strict_json import hex_bytes, parse, u64
 from .folder import Folder, Node
 from .outcomes import Unknown
@@ -24,9 +25,9 @@ _TICKET_SECONDS = 2
 _FAR_TICKET_SECONDS = 10  # A first call takes several round trips.
 _ANSWER_SECONDS = 20
 _HEAD_START_SECONDS = 0.05
+_ROSTER_PAUSE_SECONDS = 1
 _HELD_CALL_SECONDS = 12  # A node holds a call for a later term for 10.
 _MAX_ERROR_BODY = 300
-_MAX_ROSTER = 2 << 20
 _ONCE = {"Connection": "close"}
 
 JSON = {"Content-Type": "application/json"}
@@ -143,10 +144,16 @@ class Nodes:
             self._reload()
             return await search(_TICKET_SECONDS)
 
+        async def follow_roster() -> Ticket:
+            """The leader may be a new node, or at a new address. It never ends."""
+            while True:
+                await asyncio.sleep(_ROSTER_PAUSE_SECONDS)
+                await asyncio.gather(*map(self._ask_for_roster, self._nodes))
+
         if min_term:
             ticket = await search(_HELD_CALL_SECONDS)
         else:
-            ticket = await _first(search(_FAR_TICKET_SECONDS), afresh())
+            ticket = await _first(search(_FAR_TICKET_SECONDS), afresh(), follow_roster())
         self._leader = ticket.leader
         return ticket
 
@@ -252,23 +259,18 @@ class Nodes:
         is_timed: bool = True,
         on_status: Callable[[], None] = lambda: None,
     ) -> dict[str, Any]:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(resolver=Resolver()),
-                timeout=aiohttp.ClientTimeout(sock_read=_ANSWER_SECONDS),
-            )
-        status = None
+        session, status = self._open_session(), None
         try:
             # Another process may have kept a later header since the last call.
             if (kept := self._folder.seen()) is not None:
                 self._seen = later(self._seen, kept)
             if self._seen is not None:
                 headers = {**headers, "rootbook-seen": self._seen.encoded.hex()}
-            async with self._session.post(
+            async with session.post(
                 f"https://{node.address}{path}",
                 data=body,
                 headers=headers,
-                timeout=self._session.timeout if is_timed else aiohttp.ClientTimeout(),
+                timeout=session.timeout if is_timed else aiohttp.ClientTimeout(),
                 allow_redirects=False,
                 ssl=self._tls,
                 # By name, since other members on the same host have certificates for that too.
@@ -286,26 +288,39 @@ class Nodes:
         except (aiohttp.ClientError, OSError, Refused) as error:
             why = f"{type(error).__name__}: {error}"
             if isinstance(error.__cause__, UnlistedKey):
-                await self._ask_for_roster(self._session, node)
+                await self._ask_for_roster(node)
         if is_awaited:
             self._troubles[node.name] = why
         raise Undecided(why, status)
 
-    async def _ask_for_roster(self, session: aiohttp.ClientSession, node: Node) -> None:
+    def _open_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(resolver=Resolver()),
+                timeout=aiohttp.ClientTimeout(sock_read=_ANSWER_SECONDS),
+            )
+        return self._session
+
+    async def _ask_for_roster(self, node: Node) -> None:
         """A roster is signed, so any server may hand it over."""
         url = f"https://{node.address}/v1/roster?after={self._keys.edition}"
         with suppress(aiohttp.ClientError, OSError, ValueError, EOFError):
-            tls = self._folder.tls()
-            async with session.get(
-                url, headers=_ONCE, allow_redirects=False, ssl=tls, server_hostname=node.name
+            async with self._open_session().get(
+                url,
+                headers=_ONCE,
+                timeout=aiohttp.ClientTimeout(_FAR_TICKET_SECONDS),
+                allow_redirects=False,
+                ssl=self._folder.tls(),
+                server_hostname=node.name,
             ) as response:
-                if 0 < (length := response.content_length or 0) <= _MAX_ROSTER:
+                if 0 < (length := response.content_length or 0) <= MAX_ROSTER_BYTES:
                     self._keys.learn(await response.content.readexactly(length))
+                    self._nodes = self._keys.ledger_nodes()
 
     def _reload(self) -> None:
         """Nodes move and certificates change, perhaps while the files are half copied."""
         try:
-            self._nodes, self._tls = self._folder.ledger_nodes(), self._keys.tls()
+            self._nodes, self._tls = self._keys.ledger_nodes(), self._keys.tls()
             self._key = self._folder.own_key()
         except OSError as error:
             self._troubles["the folder"] = str(error)

@@ -1,11 +1,11 @@
-"""Which keys the ledger nodes may have."""
+"""Which ledger nodes there are, and which keys they may have."""
 
 import ssl
 from contextlib import suppress
 from typing import Any
 
 from ..roster import Roster, authority_keys, is_signed, key_in
-from .folder import Folder
+from .folder import Folder, Node
 
 
 class UnlistedKey(ssl.SSLCertVerificationError):
@@ -17,12 +17,17 @@ class ServerKeys:
         self._folder = folder
         self._stamp: tuple[int, ...] = ()
         self._file = ""
+        self._learned: str | None = None
         self._roster = Roster(0, frozenset())
         self._read_file()
 
     @property
     def edition(self) -> int:
         return self._roster.edition
+
+    def ledger_nodes(self) -> list[Node]:
+        self._read_file()
+        return self._folder.ledger_nodes(self._learned)
 
     def tls(self) -> ssl.SSLContext:
         """Sends nothing to a server whose key is not listed under the name that we call."""
@@ -47,7 +52,7 @@ class ServerKeys:
         """Takes up a later roster, if the authority has signed it, until the file changes."""
         is_true = is_signed(roster, authority_keys(self._folder.read("ca.pem").encode()))
         if is_true and (offered := Roster.read(roster.decode())).edition > self.edition:
-            self._roster = offered
+            self._roster, self._learned = offered, roster.decode()
 
     def _check(self, name: str, key: str) -> None:
         self._read_file()
@@ -60,5 +65,5 @@ class ServerKeys:
             found = (self._folder.path / "roster.toml").stat()
             if (stamp := (found.st_ino, found.st_size, found.st_ctime_ns)) != self._stamp:
                 if (text := self._folder.read("roster.toml")) != self._file:
-                    self._roster, self._file = Roster.read(text), text
+                    self._roster, self._file, self._learned = Roster.read(text), text, None
                 self._stamp = stamp

@@ -49,11 +49,13 @@ final class Ledger {
   volatile String trouble = "no ledger node has answered";
 
   private final Seen seen;
+  private final RosterFetcher rosters;
   private volatile String lastLeader = "";
 
   Ledger(Path exchange) {
     folder = new Folder(exchange);
     seen = new Seen(exchange);
+    rosters = new RosterFetcher(folder, cause -> trouble = cause.toString());
   }
 
   /** The node's disk may have been put back, so every call shows it the newest header. */
@@ -173,6 +175,9 @@ final class Ledger {
       calls.removeIf(CompletableFuture::isDone);
       try {
         Folder.Contents contents = folder.read();
+        if (pauseMs == LONGEST_PAUSE_MS) {
+          rosters.askIfDue(contents);
+        }
         for (Folder.Node node : contents.nodes()) {
           Asked asked = newest.get(node.name());
           boolean isDue = asked == null || asked.call.isDone() || System.nanoTime() - asked.sent > TICKET_TIMEOUT_NANOS;

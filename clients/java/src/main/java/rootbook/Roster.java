@@ -1,6 +1,10 @@
 package rootbook;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,10 +18,14 @@ import java.util.regex.Pattern;
 /**
  * The members of {@code roster.toml}. Only plain strings under plain tables are read, so a member that
  * is written in any other way is not believed.
+ *
+ * @param edition higher in later ones, and 0 in one that is not signed
  */
-record Roster(List<Member> members) {
+record Roster(long edition, List<Member> members) {
   record Member(String name, String role, String address, Set<String> keys) {}
 
+  private static final byte[] PURPOSE = "rootbook roster\0".getBytes(US_ASCII);
+  private static final Pattern FIRST_LINE = Pattern.compile("# edition (\\d{1,19}), signed ([0-9a-f]{128})\r?\n");
   private static final Pattern SETTING =
       Pattern.compile("[\"']?([\\w.-]+)[\"']?\\s*=\\s*[\"']([^\"'\\\\]*)[\"']\\s*(#.*)?");
 
@@ -53,7 +61,21 @@ record Roster(List<Member> members) {
       String address = ownAddresses.getOrDefault(name, member.getOrDefault("address", ""));
       members.add(new Member(name, member.get("role"), address, keys));
     }
-    return new Roster(members);
+    Matcher first = FIRST_LINE.matcher(Json.withoutMark(roster));
+    return new Roster(first.lookingAt() ? Long.parseUnsignedLong(first.group(1)) : 0, members);
+  }
+
+  /** Whether one of the authorities has signed this text, as an edition after this one. */
+  boolean givesWayTo(String offered, List<X509Certificate> authorities) {
+    Matcher first = FIRST_LINE.matcher(offered);
+    if (!first.lookingAt()) {
+      return false;
+    }
+    long number = Long.parseUnsignedLong(first.group(1));
+    byte[] message = new Bytes().add(PURPOSE).u64(number).add(offered.substring(first.end()).getBytes(UTF_8)).toArray();
+    var signed = new Signed(message, Bytes.fromHex(first.group(2)));
+    return Long.compareUnsigned(number, edition) > 0
+        && authorities.stream().anyMatch(it -> signed.isBy(Bytes.fromHex(Pem.keyOf(it))));
   }
 
   boolean lists(String key) {

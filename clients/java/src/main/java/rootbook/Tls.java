@@ -7,6 +7,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -14,31 +15,42 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
-/** The exchange's side of mutual TLS with one ledger node. */
+/** The exchange's side of mutual TLS. */
 record Tls(List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key) {
+  /** Members may share a host, and a certificate never expires, so the roster's key decides. */
   SSLContext towards(Roster.Member node) throws GeneralSecurityException {
+    return context(new Only(this, node.name(), node.keys()::contains));
+  }
+
+  /** Only for what is signed, since this believes a retired key too. */
+  SSLContext towardsAnyServer() throws GeneralSecurityException {
+    return context(new Only(this, "a server", key -> true));
+  }
+
+  private SSLContext context(Only believed) throws GeneralSecurityException {
     var context = SSLContext.getInstance("TLSv1.3");
-    context.init(new KeyManager[] {new Own(this)}, new TrustManager[] {new Only(this, node)}, null);
+    context.init(new KeyManager[] {new Own(this)}, new TrustManager[] {believed}, null);
     return context;
   }
 
-  /** Members may share a host, and a certificate never expires, so the roster's key decides. */
   private static final class Only extends X509ExtendedTrustManager {
     private final Tls tls;
-    private final Roster.Member node;
+    private final String name;
+    private final Predicate<String> isListed;
 
-    Only(Tls tls, Roster.Member node) {
+    Only(Tls tls, String name, Predicate<String> isListed) {
       this.tls = tls;
-      this.node = node;
+      this.name = name;
+      this.isListed = isListed;
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-      if (!node.keys().contains(Pem.keyOf(chain[0]))) {
-        throw new CertificateException("the roster does not list this key for " + node.name());
+      if (!isListed.test(Pem.keyOf(chain[0]))) {
+        throw new CertificateException("the roster does not list this key for " + name);
       }
       if (tls.authorities.stream().noneMatch(authority -> hasSigned(authority, chain[0]))) {
-        throw new CertificateException("ca.pem has not signed the certificate of " + node.name());
+        throw new CertificateException("ca.pem has not signed the certificate of " + name);
       }
     }
 

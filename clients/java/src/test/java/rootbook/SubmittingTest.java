@@ -272,6 +272,42 @@ class SubmittingTest {
     assertEquals(1, exchange.lastId());
   }
 
+  /** The exchange's folder as a machine of its own would have it. */
+  private Path copyOfTheFolder() throws Exception {
+    cluster.shell("mkdir own && cp -r c/exchange own");
+    return scratch.resolve("own");
+  }
+
+  @Test
+  void anOldRosterGivesWayOnlyToALaterOneThatIsSigned() throws Exception {
+    start("--ledgers 1");
+    Path own = copyOfTheFolder();
+    cluster.run("certificates renew -c c");
+    assertEquals(saved(1, 1), payment(new Exchange(own), 1, 0, 1).submit());
+
+    var folder = new Folder(own.resolve("exchange"));
+    String old = folder.read().rosterText();
+    String later = Files.readString(cluster.folder.resolve("exchange/roster.toml"));
+    folder.learn(later.replace("\"ledger-1\"", "\"ledger-9\""));
+    assertEquals(old, folder.read().rosterText());
+    folder.learn(later);
+    folder.learn(old);
+    assertEquals(later, folder.read().rosterText());
+  }
+
+  @Test
+  void aLeaderThatTheOldRosterLacksIsFound() throws Exception {
+    start("");
+    Path own = copyOfTheFolder();
+    String leader = cluster.leader();
+    Path roster = own.resolve("exchange/roster.toml");
+    // As it was before that node was added.
+    String table = "\\[\\[members]]\nname = \"" + leader + "\"[^\\[]*";
+    Files.writeString(roster, Files.readString(roster).replaceFirst("edition \\d+", "edition 0").replaceFirst(table, ""));
+    assertEquals(2, new Folder(own.resolve("exchange")).read().nodes().size());
+    assertEquals(saved(1, 1), payment(new Exchange(own), 1, 0, 1).submit());
+  }
+
   @Test
   void aSubmitThatWasCalledRejectedDoesNotApplyAfterARestore() throws Exception {
     start("--ledgers 1");
