@@ -257,6 +257,17 @@ def test_a_refused_resend_does_not_stop_the_next_batch(books: Books, exchange: E
         assert isinstance(batch.close(), Saved)
 
 
+def test_a_rejection_lists_every_limit_that_an_approval_would_waive(tmp_path: Path) -> None:
+    folder = init(tmp_path, "--ledgers", 1)
+    (tmp_path / "limits.csv").write_text("asset,balanced\n*,yes\n")
+    with closing(Cluster(folder)) as cluster, Exchange(folder) as exchange:
+        cluster.revive()
+        rootbook("limits", "-c", folder, "--set", tmp_path / "limits.csv")
+        outcome = exchange.submit(Changes([("kim", "BTC", 1), ("kim", "ETH", 1)]), id=1, after=0)
+        assert isinstance(outcome, Rejected)
+        assert {breach.details["asset"] for breach in outcome.breaches} == {"BTC", "ETH"}
+
+
 def test_flows_go_with_whole_and_open_batches(tmp_path: Path) -> None:
     folder = init(tmp_path)
     (tmp_path / "limits.csv").write_text("asset,balanced\n*,yes\n")

@@ -140,6 +140,15 @@ def _read(answer: dict[str, object]) -> Answer:
         case {"outcome": "saved", "header": str(header)}:
             with suppress(Refused):
                 return decode(SignedHeader.read, hex_bytes(header))
-        case {"outcome": "rejected", "reason": {"code": str(code), **details}}:
-            return Rejected(code, {str(name): value for name, value in details.items()})
+        case {"outcome": "rejected", "reason": reason, "breaches": [*breaches]}:
+            return replace(_read_reason(reason), breaches=tuple(map(_read_reason, breaches)))
+        case {"outcome": "rejected", "reason": reason}:
+            return _read_reason(reason)
     raise Undecided("the answer is neither saved nor rejected", _OK)
+
+
+def _read_reason(reason: object) -> Rejected:
+    match reason:
+        case {"code": str(code), **details}:
+            return Rejected(code, {str(name): value for name, value in details.items()})
+    raise Undecided("the rejection has no code", _OK)

@@ -23,10 +23,14 @@ class Rejected(_Outcome):
     """Nothing changed, and nothing that this submit sent can ever apply.
 
     `details` has the code's own fields, such as `row`, which counts from 0.
+
+    `breaches` has the first 2,000 limits that the batch breaks, all of which an approval waives.
+    If a limit's rejection has none, the node does not know them, and a new submit lists them.
     """
 
     code: str
     details: Mapping[str, object] = field(default_factory=dict)
+    breaches: tuple["Rejected", ...] = field(default=(), compare=False)
 
 
 @dataclass(frozen=True)

@@ -95,16 +95,21 @@ final class Ledger {
         savedId.accumulateAndGet(id, Math::max);
         return Optional.of(new Outcome.Saved(header.batch(), Bytes.hex(header.root())));
       case "rejected":
-        Json reason = answer.get("reason");
-        OptionalInt row = reason.find("row").stream().mapToInt(it -> (int) it.u64()).findAny();
-        var limit = new HashMap<String, String>();
-        for (String field : List.of("asset", "amount", "most", "change", "flow")) {
-          reason.find(field).ifPresent(value -> limit.put(field, value.text()));
-        }
-        return Optional.of(new Outcome.Rejected(reason.get("code").text(), row, Map.copyOf(limit)));
+        Outcome.Breach reason = reasonIn(answer.get("reason"));
+        var breaches = answer.nullable("breaches").map(Json::array).orElse(List.of()).stream().map(Ledger::reasonIn);
+        return Optional.of(new Outcome.Rejected(reason.code(), reason.row(), reason.limit(), breaches.toList()));
       default:
         return Optional.empty();
     }
+  }
+
+  private static Outcome.Breach reasonIn(Json reason) {
+    OptionalInt row = reason.find("row").stream().mapToInt(it -> (int) it.u64()).findAny();
+    var limit = new HashMap<String, String>();
+    for (String field : List.of("asset", "amount", "most", "change", "flow")) {
+      reason.find(field).ifPresent(value -> limit.put(field, value.text()));
+    }
+    return new Outcome.Breach(reason.get("code").text(), row, Map.copyOf(limit));
   }
 
   /** Asks for a ticket until some node gives one. */

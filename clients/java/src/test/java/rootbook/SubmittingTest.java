@@ -73,6 +73,16 @@ class SubmittingTest {
   }
 
   @Test
+  void aRejectionListsEveryLimitThatAnApprovalWouldWaive() throws Exception {
+    start("--ledgers 1");
+    Files.writeString(scratch.resolve("limits.csv"), "asset,balanced\n*,yes\n");
+    cluster.run("limits -c c --set limits.csv");
+    Outcome outcome = exchange.openChanges(1, 0).add("kim", "BTC", ONE).add("kim", "ETH", ONE).submit();
+    var assets = assertInstanceOf(Outcome.Rejected.class, outcome).breaches().stream().map(it -> it.limit().get("asset"));
+    assertEquals(List.of("BTC", "ETH"), assets.sorted().toList());
+  }
+
+  @Test
   void anIdAppliesOnceOnlyInItsTurnAndIsFreeAfterARejection() throws Exception {
     start("--ledgers 1");
     assertEquals(new Outcome.Rejected("overdraft", OptionalInt.of(1)), pay(1, 11));
