@@ -188,7 +188,7 @@ forgetting_in_steps() {
   sql "insert into balances values ('last', 'btc', 1)"
   close
   sql "insert into balances values ('later', 'btc', 1)"
-  start_job_on rootbook.changes "update rootbook.changes set change = 1 where account = 'last'"
+  start_job_on rootbook.changes "select from rootbook.changes where account = 'last' for update"
   PGOPTIONS='-c lock_timeout=100' fails_with 'lock timeout' sql 'call rootbook.forget(1)'
   exec 3>&-
   (($(sql 'select count(*) from rootbook.changes') < 10000))
