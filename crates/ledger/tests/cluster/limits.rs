@@ -20,6 +20,7 @@ fn record_with_most_in(cluster: &Cluster, most: u128) -> SignedRecord {
         handover: None,
         order: None,
         links_last_ms: None,
+        links_ended_ms: None,
         signers: Vec::new(),
         needs_two: false,
         rules: Digest::default(),
