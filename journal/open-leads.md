@@ -142,12 +142,11 @@ These were read in the code, unless they say that they were seen.
 
 | Lead on clients | Ground |
 |---|---|
-| An `update` of an unsent row of `rootbook.changes`, by its owner, gets a wrong balance saved. The daily `reconcile` lists it. | Seen. |
 | Two rows of `rootbook.flows` whose sum passes the largest amount commit, and stop `follow`. | Seen. |
 | With account and asset swapped in a file, and limits set, `status` shows the account as an unlisted asset. | Seen. |
-| In Java, a batch that was open while the one before it was rejected, and then saved by another process, gets `after_rejected`. A repeat is saved. | Seen once. |
 | Java's `check` says to try again under an outdated trust file. After `retire --stolen`, it fails a link with a withdrawn certificate even for a balance that is held. Rust and TypeScript do neither. | Seen. |
 | In Java, a 507 while a batch is open makes its later submit `disk_full`. It leaves `seen.N` to root, and on a full disk says unknown for saved batches. | Read. |
+| Four writers with four later batches open each could fill the leader's 16 places, since the bound of four is for each client. | Reasoned. |
 | `certificates renew` fails at first whenever a Python or TypeScript auditor runs, though both fetch rosters. | Seen. |
 | Those auditors take relays' addresses only from flags, so moving every relay would silence them. | Read. |
 | `spool add --replace` keeps the old flows, and its help does not say so. | Seen. |
