@@ -3,8 +3,10 @@
 mod budget;
 mod directory;
 mod failure;
+mod heads;
 mod line;
 mod marks;
+mod reading;
 mod renewal;
 mod settings;
 mod syncing;
@@ -18,7 +20,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use object_store::list::{PaginatedListOptions, PaginatedListResult};
 use object_store::path::Path;
-use object_store::{Extensions, GetOptions, GetResult, ObjectStoreExt, PutMode};
+use object_store::{Attributes, Extensions, GetResult, ObjectStoreExt, PutMode, PutOptions};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +28,7 @@ use self::budget::Budget;
 use self::directory::{Opening, Replaced};
 pub use self::failure::with_first_cause;
 use self::failure::{Action, Failure, keys};
+use self::heads::Heads;
 use self::line::in_time;
 use self::marks::{Replica, Unsynced};
 use self::settings::Client;
@@ -33,7 +36,7 @@ pub use self::settings::Variables;
 use self::syncing::Tagger;
 use crate::error::{StoreError, StoreErrorKind};
 use crate::linked::{Reply, Service, slot_name};
-use crate::location::BucketUrl;
+use crate::location::{BucketUrl, Provider};
 use crate::objects::{Creation, Objects, Room, check_name, check_prefix};
 
 /// Before each retry. They get past a connection that had closed and a 409 in a race. Waiting out
@@ -71,6 +74,7 @@ pub struct Bucket {
     variables: Variables,
     /// From the first answer that was [`Unsynced`].
     tagger: OnceLock<Tagger>,
+    heads: Heads,
     budget: Budget,
 }
 
@@ -82,6 +86,9 @@ impl Bucket {
             url: url.clone(),
             variables: variables.clone(),
             tagger: OnceLock::new(),
+            heads: Heads::new(
+                url.provider == Provider::Amazon && variables.names_an_endpoint(url.provider),
+            ),
             budget: Budget::new(),
         })
     }
@@ -134,6 +141,16 @@ impl Bucket {
     ) -> Result<Option<Reply<Bytes>>, StoreError> {
         let path = self.path(name)?;
         self.persist(rank, Action::Read, name, || self.get(&path, range.clone())).await
+    }
+
+    async fn fetch_slot(
+        &self,
+        rank: Rank,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Reply<Bytes>>, StoreError> {
+        let path = self.path(name)?;
+        self.persist(rank, Action::Read, name, || self.get_slot(&path, range.clone())).await
     }
 
     async fn page(
@@ -193,32 +210,19 @@ impl Bucket {
         false
     }
 
-    /// Never a HEAD, whose 404 has no body to tell a missing object from a missing bucket.
-    async fn get(
+    async fn put(
         &self,
         path: &Path,
-        range: Option<Range<u64>>,
-    ) -> Result<Option<Reply<Bytes>>, Failure> {
-        match in_time(0, self.client.current().get_opts(path, GetOptions::new().with_range(range)))
-            .await
-        {
-            Ok(found) => {
-                let is_synced = self.is_synced(&found.extensions);
-                let value = in_time(found.range.end - found.range.start, found.bytes()).await?;
-                Ok(Some(Reply { value, is_synced }))
-            }
-            Err(failure) if failure.says_absent() => Ok(None),
-            Err(failure) if failure.says_past_the_end() => Ok(Some(Reply::synced(Bytes::new()))),
-            Err(failure) => Err(failure),
-        }
-    }
-
-    async fn put(&self, path: &Path, bytes: &Bytes) -> Result<Reply<Creation>, Failure> {
+        bytes: &Bytes,
+        attributes: Attributes,
+    ) -> Result<Reply<Creation>, Failure> {
         let client = self.client.current();
-        let put = client.put_opts(path, bytes.clone().into(), PutMode::Create.into());
+        let options = PutOptions { attributes, ..PutMode::Create.into() };
+        let put = client.put_opts(path, bytes.clone().into(), options);
         let taken = Reply { value: Creation::Taken, is_synced: false };
         match in_time(bytes.len() as u64, put).await {
             Ok(done) => {
+                self.heads.note_answer(&done.extensions);
                 Ok(Reply { value: Creation::Created, is_synced: self.is_synced(&done.extensions) })
             }
             Err(failure) if failure.says_taken() => Ok(taken),
@@ -273,7 +277,9 @@ impl Objects for Bucket {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<Creation, StoreError> {
         let path = self.path(name)?;
         Ok(self
-            .persist(Rank::Writer, Action::Create, name, || self.put(&path, &bytes))
+            .persist(Rank::Writer, Action::Create, name, || {
+                self.put(&path, &bytes, Attributes::new())
+            })
             .await?
             .value)
     }
@@ -334,7 +340,11 @@ impl Objects for Bucket {
 impl Service for Bucket {
     async fn create_slot(&self, name: &str, bytes: Bytes) -> Result<Reply<Creation>, StoreError> {
         let path = self.path(name)?;
-        self.persist(Rank::Anchor, Action::Create, name, || self.put(&path, &bytes)).await
+        let metadata = self.heads.metadata_of(&bytes);
+        self.persist(Rank::Anchor, Action::Create, name, || {
+            self.put(&path, &bytes, metadata.clone())
+        })
+        .await
     }
 
     async fn read_slot(
@@ -342,11 +352,11 @@ impl Service for Bucket {
         name: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Reply<Bytes>>, StoreError> {
-        self.fetch(Rank::Anchor, name, range).await
+        self.fetch_slot(Rank::Anchor, name, range).await
     }
 
     async fn glance_at(&self, name: &str) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.fetch(Rank::Glance, name, None).await?.map(|found| found.value))
+        Ok(self.fetch_slot(Rank::Glance, name, None).await?.map(|found| found.value))
     }
 
     async fn list_slots(
@@ -377,15 +387,12 @@ impl Service for Bucket {
     async fn origin(&self, name: &str) -> Result<Option<String>, StoreError> {
         let path = self.path(name)?;
         let ask = || async {
-            let options = GetOptions::new().with_range(Some(0..1));
-            match in_time(0, self.client.current().get_opts(&path, options)).await {
+            match self.describe(&path).await? {
                 // The client gives 1970 for an answer with no time.
-                Ok(found) if found.meta.last_modified.timestamp() == 0 => {
+                Some(found) if found.meta.last_modified.timestamp() == 0 => {
                     Err(Failure::Other("the answer has no Last-Modified".into()))
                 }
-                Ok(found) => Ok(Some(self.origin_of(&found))),
-                Err(failure) if failure.says_absent() => Ok(None),
-                Err(failure) => Err(failure),
+                found => Ok(found.map(|found| self.origin_of(&found))),
             }
         };
         self.persist(Rank::Anchor, Action::Read, name, ask).await

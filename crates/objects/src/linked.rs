@@ -28,8 +28,8 @@ use parking_lot::Mutex;
 use rootbook_io::Entropy;
 use tokio::time::Instant;
 
-use self::link::{HEAD_BYTES, SLOTS_PREFIX, slot_named};
-pub use self::link::{Link, slot_name};
+pub use self::link::{HEAD_BYTES, Link, slot_name};
+use self::link::{SLOTS_PREFIX, slot_named};
 use self::repeats::Repeats;
 use crate::error::{StoreError, StoreErrorKind};
 use crate::objects::{Creation, Objects};
@@ -201,7 +201,7 @@ impl LinkedSlots {
     }
 
     async fn has(&self, name: &str) -> Result<bool, StoreError> {
-        Ok(self.service.read(name).await?.is_some())
+        Ok(self.service.origin(name).await?.is_some())
     }
 
     fn recently_seen(&self) -> Option<Link> {

@@ -102,6 +102,15 @@ impl Failure {
         matches!(self, Self::Answer { status: 404, code } if code == "NoSuchKey" || code == "BlobNotFound")
     }
 
+    pub fn is_answer_without_code(&self) -> bool {
+        matches!(self, Self::Answer { code, .. } if code.is_empty())
+    }
+
+    /// Whether the same request may well get another answer.
+    pub fn may_pass(&self, provider: Provider) -> bool {
+        self.explain(provider, Action::Read).0 == Unreachable
+    }
+
     pub fn says_taken(&self) -> bool {
         let codes = ["PreconditionFailed", "ConditionNotMet", "BlobAlreadyExists"];
         matches!(self, Self::Answer { status: 409 | 412, code } if codes.contains(&code.as_str()))

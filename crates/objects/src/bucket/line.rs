@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 use super::failure::Failure;
 
 /// A request may take this long, and as long again as its bytes would at the line's least rate.
-const PATIENCE: Duration = Duration::from_secs(4);
+pub const PATIENCE: Duration = Duration::from_secs(4);
 /// That rate, in bytes a second, until a transfer proves slower.
 const USUAL_RATE: u64 = 1 << 20;
 const LOWEST_RATE: u64 = 16 << 10;

@@ -1,7 +1,7 @@
 //! Marking S3's answers with what they say in headers that its client drops.
 
 use async_trait::async_trait;
-use http::HeaderMap;
+use http::{HeaderMap, Method};
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
@@ -10,6 +10,10 @@ use object_store::client::{
 /// Among the extensions of an answer about a replica.
 #[derive(Clone)]
 pub struct Replica;
+
+/// Among those of MinIO's answers.
+#[derive(Clone)]
+pub struct FromMinio;
 
 /// Among those of MinIO's answers that show no tag, with the client that can [add one](super::syncing).
 /// A replica gets none, since a change could have it taken for the original.
@@ -31,7 +35,16 @@ impl HttpConnector for MarkingAnswers {
 #[async_trait]
 impl HttpService for Marking {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_head = request.method() == Method::HEAD;
         let mut answer = self.0.execute(request).await?;
+        if is_from_minio(answer.headers()) {
+            answer.extensions_mut().insert(FromMinio);
+        }
+        // The client keeps only the status and the body of a failure, and the answer to a HEAD has no body.
+        let code = answer.headers().get("x-minio-error-code").and_then(|it| it.to_str().ok());
+        if let Some(body) = code.filter(|_| is_head).map(|code| format!("<Code>{code}</Code>")) {
+            *answer.body_mut() = body.into();
+        }
         let headers = answer.headers();
         if headers.get("x-amz-replication-status").is_some_and(|it| it == "REPLICA") {
             answer.extensions_mut().insert(Replica);

@@ -56,7 +56,7 @@ impl S3Server {
     ///
     /// Where MinIO could not be installed it says so, and gives the stand-in.
     pub fn start_four_in_own_network() -> Option<Self> {
-        if fs::read(&*PROGRAM).is_ok_and(|program| program.starts_with(b"#!")) {
+        if !Self::is_minio() {
             eprintln!(
                 "NOT TESTED on a MinIO of four, but on its stand-in. Install micromamba, or set ROOTBOOK_S3_SERVER"
             );
@@ -71,6 +71,11 @@ impl S3Server {
             |at: SocketAddr| format!("http://{at}{}/{}", folder.path().display(), at.port());
         let drives = addresses.map(drive);
         Some(Self::serving(folder, &addresses, &drives))
+    }
+
+    /// Otherwise it is the stand-in.
+    pub fn is_minio() -> bool {
+        !fs::read(&*PROGRAM).is_ok_and(|program| program.starts_with(b"#!"))
     }
 
     fn serving(folder: TempDir, addresses: &[SocketAddr], drives: &[String]) -> Self {

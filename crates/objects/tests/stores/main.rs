@@ -8,6 +8,7 @@ mod directory;
 mod etcd;
 mod folder;
 mod folder_anchor;
+mod frozen_server;
 mod memory;
 mod replicas;
 mod roles;
