@@ -38,6 +38,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [A root in one round trip](one-round-for-a-root.md)
 - [Why a tag sleeps on a MinIO of four](minios-locks.md)
 - [Telling an anchor from its copy](copied-anchors.md)
+- [The echo: a folder anchor's newest slot, in memory](echo.md)
 - [Changing the members](members.md)
 - [Sites, and where the lead goes](sites.md)
 - [Raising the most rows in a batch](max-rows.md)

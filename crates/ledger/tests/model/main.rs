@@ -9,6 +9,7 @@ mod agreement;
 mod anchor;
 mod chain;
 mod early_slot;
+mod echo;
 mod freshness;
 mod new_anchor;
 mod requests;
