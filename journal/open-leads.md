@@ -143,6 +143,8 @@ These were read in the code, unless they say that they were seen.
 | Lead on clients | Ground |
 |---|---|
 | Two rows of `rootbook.flows` whose sum passes the largest amount commit, and stop `follow`. | Seen. |
+| `update` and `delete` of a committed row of `rootbook.flows` are not refused. After a `delete`, `follow` stopped at a `balanced` limit. | Seen. |
+| The Python and Java submitters take a roster on the authority's signature alone, even where records need signers. When only `ca.pem` changes, Python keeps a fetched roster, and Java drops it. | Read. |
 | With account and asset swapped in a file, and limits set, `status` shows the account as an unlisted asset. | Seen. |
 | Java's `check` says to try again under an outdated trust file. After `retire --stolen`, it fails a link with a withdrawn certificate even for a balance that is held. Rust and TypeScript do neither. | Seen. |
 | In Java, a 507 while a batch is open makes its later submit `disk_full`. It leaves `seen.N` to root, and on a full disk says unknown for saved batches. | Read. |
@@ -161,6 +163,7 @@ These were read in the code, unless they say that they were seen.
 | `restore` from a copy of `c` from before a `move` keeps that node's old `listen`. | Read. |
 | `remove` after an interrupted `add` may lose to that `add`, which lands later. | Read. |
 | `limits --approvals` sorts by each leader's clock, so a withdrawal may be listed after a later approval. | Read. |
+| `links --last` gives a longer time with no word of a proof server of 0.4.0, which then honours ended links. | Seen. |
 | A proof server does not repeat a failed save of the links' keys until they change. | Read. |
 | One `restore` took over 150 s, at a load of over 400 on a stalled disk. | Seen once. |
 

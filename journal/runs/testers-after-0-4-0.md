@@ -50,3 +50,21 @@ It found a stall of MinIO's, two commands that cannot be repeated, and a loss of
 | Eight runs beside nodes of `76499c28` | Each change worked or exited 1, and the upgrade then finished. |
 
 It did not reach upgrades from `19374bec` or `2124f31e`, partitions inside MinIO, cuts under `ledger split`, or anything large.
+
+## The first fixes
+
+Each of these testers read some fixes, and tried to break them.
+
+### The tester of links and clients
+
+It found eight faults in [the first fix of links' ages](../link-ages.md), of which five were new. The other fixes held, in one or two runs each.
+
+| Ran | Held |
+|---|---|
+| Receipts after a newer auditor's revocation, with restarts, and after a stolen one's | Old receipts stayed, and a stolen key's cosignatures ended at its last batch. |
+| One proof server's or ledger node's clock from -10 days to +400, with three ledger nodes up | No ended link worked, and no new one was called expired. |
+| 131 foreign, altered, old, unsigned, oversized or junk rosters, from mocks, for the Python and Java submitters | Neither dialled an address in them. |
+| Those submitters through an added leader, a renewal, a new authority and three new ledger nodes | All 58 batches were applied once. |
+| PostgreSQL's guard on committed changes, and `mend` at a limit | Each change was refused, and `mend` went on once it was approved. |
+
+It did not reach rosters after `restore`, or the page.
