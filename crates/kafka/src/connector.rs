@@ -58,7 +58,8 @@ pub enum Decided {
     /// It breaks a limit, and no later batch is made until it passes. The `rows` may be one `event`'s.
     Limited {
         id: u64,
-        reason: Reason,
+        /// With every limit that an approval would pass.
+        reason: String,
         event: Option<Skip>,
         rows: Rows,
     },
@@ -227,8 +228,8 @@ struct Maker<'a> {
     /// As the ledger last told it.
     position: Position,
     known: KnownLimits,
-    /// The id and the rows of the last batch that was told of as limited.
-    told: Option<(u64, [u8; 32])>,
+    /// The id, the rows and the reason of the last batch that was told of as limited.
+    told: Option<(u64, [u8; 32], String)>,
 }
 
 impl Maker<'_> {
@@ -361,7 +362,7 @@ impl Maker<'_> {
             batch.set_flows(flows);
             let (cut, note) = self.shared.cutter.lock().cut()?;
             batch.set_note(note);
-            let shortfalls = batch.shortfalls();
+            let (shortfalls, breaches) = (batch.shortfalls(), batch.breaches());
             let outcome = from_the_ledger(self.exchange, batch.close()).await;
             if let Outcome::Unknown { cause } = &outcome {
                 warn!("id {id} may or may not be saved, and the ledger will say: {cause}");
@@ -378,11 +379,15 @@ impl Maker<'_> {
                     batch = refilled(&self.shared.cutter.lock());
                     continue;
                 }
-                let limited = self.shared.cutter.lock().limited(reason);
+                let breaches = breaches.take();
+                let limited = self.shared.cutter.lock().limited(breaches.iter().chain([&reason]));
                 match limited {
                     // What was taken out is a backlog, on which a batch for each period would never gain.
                     Limited::Narrowed => (room, *closes_at) = (Room::Full, Instant::now()),
-                    Limited::Awaits { event } => self.await_approval(id, reason, event, tell).await,
+                    Limited::Awaits { event } => {
+                        let reason = format!("{reason}{}", reason.other_breaches(&breaches));
+                        self.await_approval(id, reason, event, tell).await;
+                    }
                 }
                 batch = refilled(&self.shared.cutter.lock());
                 continue;
@@ -415,14 +420,14 @@ impl Maker<'_> {
     async fn await_approval(
         &mut self,
         id: u64,
-        reason: Reason,
+        reason: String,
         event: Option<Skip>,
         tell: &mut impl FnMut(Decided),
     ) {
         let mut rows = RowsBuilder::new(Kind::Changes);
         self.shared.cutter.lock().rows().for_each(|row| rows.push(row).expect(WERE_CHECKED));
         let rows = rows.finish();
-        if self.told.replace((id, rows.digest())) != self.told {
+        if self.told.replace((id, rows.digest(), reason.clone())) != self.told {
             tell(Decided::Limited { id, reason, event, rows });
         }
         sleep(APPROVAL_PERIOD).await;

@@ -468,13 +468,15 @@ impl Cutter {
     }
 
     /// Takes out of the closed batch what need not wait with the events that break a limit.
-    pub fn limited(&mut self, reason: Reason) -> Limited {
+    pub fn limited<'a>(&mut self, breaches: impl IntoIterator<Item = &'a Reason>) -> Limited {
         let items = &self.draft.items;
         let sent = Vec::from_iter(items.iter().filter(|item| item.sent().is_some()));
         if let [only] = sent[..] {
             return Limited::Awaits { event: Some(only.skip()) };
         }
-        match (limited::culprit(items, reason), limited::first_period(items)) {
+        let culprit =
+            breaches.into_iter().filter_map(|breach| limited::culprit(items, *breach)).min();
+        match (culprit, limited::first_period(items)) {
             (Some(at), _) => self.set_apart(at),
             (None, period) if period < items.len() => self.give_back(period),
             (None, _) => return Limited::Awaits { event: None },

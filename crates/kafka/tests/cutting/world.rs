@@ -131,7 +131,7 @@ impl World {
                 }
             }
             Answer::Limited(reason) => {
-                if let Limited::Awaits { .. } = it.cutter.limited(reason) {
+                if let Limited::Awaits { .. } = it.cutter.limited([&reason]) {
                     let rows = Vec::from_iter(it.cutter.rows().map(change));
                     let traces = rows.iter().filter(|((_, asset), _)| asset == TRACE);
                     self.waited.push(traces.map(|((id, _), _)| id.clone()).collect());

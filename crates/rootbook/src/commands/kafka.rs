@@ -10,7 +10,7 @@ use clap::Args;
 use jiff::SignedDuration;
 use rootbook_admin::Cluster;
 use rootbook_client::folder::files::{Readers, replace};
-use rootbook_exchange::{Amount, Reason, Row, Rows, SavedNote, Sign};
+use rootbook_exchange::{Amount, Row, Rows, SavedNote, Sign};
 use rootbook_kafka::{Connector, Cut, Decided, Places, Skip, Skips, Start, Topic};
 use rootbook_node::stop_signal;
 use rootbook_protocol::{BatchId, BatchNumber};
@@ -102,7 +102,7 @@ impl Kafka {
                 Verdict::Saved { batch: BatchNumber(batch), root }.print(BatchId(id), output);
             }
             Decided::Limited { id, reason, event, rows } => {
-                let text = ways_on(&self.cluster.path, id, reason, event, &rows);
+                let text = ways_on(&self.cluster.path, id, &reason, event, &rows);
                 note_at(Level::ERROR, format_args!("id {id} waits: {text}"));
                 Verdict::Rejected(text).print(BatchId(id), output);
             }
@@ -121,7 +121,7 @@ impl Kafka {
 
 /// Writes the rows of a batch that breaks a limit, for the approver. Another connector may cut other
 /// rows under that id, so the file is named by its bytes, and what somebody has read never changes.
-fn ways_on(cluster: &Path, id: u64, reason: Reason, event: Option<Skip>, rows: &Rows) -> String {
+fn ways_on(cluster: &Path, id: u64, reason: &str, event: Option<Skip>, rows: &Rows) -> String {
     let write = || {
         let lines = rows.read()?.into_iter().map(|row| format!("{}\n", in_json(row)));
         let text = String::from_iter(lines);

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use krafka::admin::{ConfigOp, ConfigResource, NewTopic, OffsetSpec};
@@ -38,7 +38,10 @@ impl Drop for Nodes {
 
 impl Nodes {
     pub fn new() -> Self {
-        assert!(Command::new(SCRIPT).status().unwrap().success(), "{SCRIPT} cannot install Kafka");
+        assert!(
+            Command::new(SCRIPT).stdout(Stdio::null()).status().unwrap().success(),
+            "{SCRIPT} failed"
+        );
         Self { running: HashMap::new(), folder: tempfile::tempdir().unwrap(), port: own_ports() }
     }
 

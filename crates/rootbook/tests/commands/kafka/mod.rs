@@ -265,7 +265,7 @@ fn an_event_that_breaks_a_limit_waits_alone_through_a_restart_until_it_is_approv
     let broker = Broker::real(1);
     let shell = Shell::with_cluster(ALONE);
     let _up = shell.up();
-    set_limits(&shell, "X,100,,,yes");
+    set_limits(&shell, "X,100,,600,yes");
     let deposit = |id: &str, amount: i64| {
         let flows = format!(r#"{{"flows": {{"X": "{amount}"}},"#);
         event(id, &[(id, amount)]).replacen('{', &flows, 1)
@@ -282,7 +282,8 @@ fn an_event_that_breaks_a_limit_waits_alone_through_a_restart_until_it_is_approv
     assert_eq!(rejection(&running), first);
     let reason = first["reason"].as_str().unwrap();
     assert!(
-        reason.starts_with(r#"partition 0, offset 1: limit: the batch adds "620" X"#),
+        reason.starts_with(r#"partition 0, offset 1: limit: the batch adds "620" X"#)
+            && reason.contains(r#""625" X would be owed"#),
         "{reason}"
     );
     assert_eq!(shell.run("status -c c --json").json(0)["root"], root_with(&shell, &[("kim", 5)]));
