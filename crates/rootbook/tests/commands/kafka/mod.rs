@@ -265,13 +265,14 @@ fn an_event_that_breaks_a_limit_waits_alone_through_a_restart_until_it_is_approv
     let broker = Broker::real(1);
     let shell = Shell::with_cluster(ALONE);
     let _up = shell.up();
-    set_limits(&shell, "X,100,,600,yes");
+    set_limits(&shell, "X,100,,,yes");
     let deposit = |id: &str, amount: i64| {
         let flows = format!(r#"{{"flows": {{"X": "{amount}"}},"#);
         event(id, &[(id, amount)]).replacen('{', &flows, 1)
     };
+    let wrong_unit = deposit("lee", 620).replacen("620", "6.2", 1);
     let one_side = event("one side", &[("kim", -1)]);
-    let events = [deposit("kim", 5), deposit("lee", 620), deposit("max", 1), one_side];
+    let events = [deposit("kim", 5), wrong_unit, deposit("max", 1), one_side];
     broker.send_together(0, &events);
     let rejection = |running: &Running| {
         let lines = (0..100).map(|_| serde_json::from_str::<Value>(&running.next_line()).unwrap());
@@ -282,8 +283,8 @@ fn an_event_that_breaks_a_limit_waits_alone_through_a_restart_until_it_is_approv
     assert_eq!(rejection(&running), first);
     let reason = first["reason"].as_str().unwrap();
     assert!(
-        reason.starts_with(r#"partition 0, offset 1: limit: the batch adds "620" X"#)
-            && reason.contains(r#""625" X would be owed"#),
+        reason.starts_with(r#"partition 0, offset 1: limit: the total of X moves by "620""#)
+            && reason.contains(r#"the batch adds "620" X"#),
         "{reason}"
     );
     assert_eq!(shell.run("status -c c --json").json(0)["root"], root_with(&shell, &[("kim", 5)]));
