@@ -360,7 +360,16 @@ impl Maker<'_> {
                 continue;
             };
             batch.set_flows(flows);
-            let (cut, note) = self.shared.cutter.lock().cut()?;
+            let cut = self.shared.cutter.lock().cut();
+            if matches!(cut, Err(Stop::NoteFull)) {
+                let mut cutter = self.shared.cutter.lock();
+                if cutter.shorten_note().ok_or(Stop::NoteFull)? == Room::Full {
+                    (room, *closes_at) = (Room::Full, Instant::now());
+                }
+                batch = refilled(&cutter);
+                continue;
+            }
+            let (cut, note) = cut?;
             batch.set_note(note);
             let (shortfalls, breaches) = (batch.shortfalls(), batch.breaches());
             let outcome = from_the_ledger(self.exchange, batch.close()).await;

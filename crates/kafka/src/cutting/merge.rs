@@ -3,7 +3,7 @@
 //! Only speed depends on it. A cut in that order seldom has a debit without its credit, and each
 //! that does costs a rejection.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::period::PERIOD;
@@ -66,9 +66,14 @@ impl Queue {
     }
 }
 
-/// The oldest record, unless an older one may still come. Those up to `reached_ms` are overdue.
-pub(super) fn next(queues: &[Queue], reached_ms: Option<i64>) -> Option<(Place, &Record)> {
-    let fronts = queues.iter().enumerate().filter_map(|(at, queue)| Some((at, queue.front()?)));
+/// The oldest record of a partition that is not `paused`, unless an older one may still come. Those up to `reached_ms` are overdue.
+pub(super) fn next<'a>(
+    queues: &'a [Queue],
+    paused: &BTreeSet<usize>,
+    reached_ms: Option<i64>,
+) -> Option<(Place, &'a Record)> {
+    let fronts = queues.iter().enumerate().filter(|(at, _)| !paused.contains(at));
+    let fronts = fronts.filter_map(|(at, queue)| Some((at, queue.front()?)));
     let (partition, record) = fronts.min_by_key(|(_, it)| (it.time_ms, it.arrived))?;
     let has_no_older =
         |queue: &Queue| queue.front().is_some() || queue.was_at_end >= Some(record.arrived + SKEW);

@@ -57,6 +57,8 @@ use window::Window;
 pub const MOST_PARTITIONS: usize = 256;
 /// A batch with this many separate runs of repeats or lost offsets is full.
 const MOST_REPEAT_RUNS: usize = 1000;
+/// The rest of a note is kept for the offsets that a batch leaves out or releases.
+const NOTE_BYTES_FOR_HOLDS: usize = Note::MAX_BYTES - (1 << 10);
 /// Held events may wait for each other, so they are all tried together once in this many batches.
 const TRIAL_PERIOD: u64 = 4;
 /// The rows and events that all queues have together before the reader pauses.
@@ -119,6 +121,8 @@ pub struct Cutter {
     has_news: bool,
     /// Held events that may be at fault. Their credits are saved, and the next batch has nothing else.
     go_alone: BTreeSet<Place>,
+    /// Partitions whose next events would be held, though the note is full.
+    paused: BTreeSet<usize>,
 }
 
 impl Cutter {
@@ -136,6 +140,7 @@ impl Cutter {
             untried_batches: 0,
             has_news: true,
             go_alone: BTreeSet::new(),
+            paused: BTreeSet::new(),
         };
         cutter.add_partitions(cutter.cut.partitions.len());
         cutter
@@ -272,7 +277,9 @@ impl Cutter {
         }
         let held_rows: usize = self.holds.values().map(|held| held.event().row_count()).sum();
         let room = most_rows - held_rows.min(most_rows / 2);
-        while let Some((place, record)) = merge::next(&self.queues, self.draft.reached_ms) {
+        while let Some((place, record)) =
+            merge::next(&self.queues, &self.paused, self.draft.reached_ms)
+        {
             let is_first = self.draft.items.is_empty();
             let fate = match self.judge(place, record, most_rows) {
                 Ok(fate) => fate,
@@ -415,14 +422,35 @@ impl Cutter {
         let Settings { topic_id, writer, .. } = self.settings;
         let cut =
             Cut { topic: self.cut.topic.clone(), topic_id: Some(topic_id), writer, partitions };
-        match Note::new(cut.encode()) {
-            Ok(note) => Ok((cut, note)),
-            Err(_too_long) => {
-                let held = Vec::from_iter(cut.held());
-                let place = held.first().copied().unwrap_or(Place { partition: 0, offset: 0 });
-                Err(Stop::TooManyHeld { place, count: held.len() })
+        let note = cut.encode();
+        let is_too_long = note.len() > NOTE_BYTES_FOR_HOLDS && self.new_holds().next().is_some();
+        Ok((cut, Note::new(note).ok().filter(|_| !is_too_long).ok_or(Stop::NoteFull)?))
+    }
+
+    /// The indices of the closed batch's items that it is the first to hold.
+    fn new_holds(&self) -> impl Iterator<Item = usize> {
+        let is_new =
+            |item: &Item| item.source == Source::Queue && matches!(item.fate, Fate::Held(_));
+        self.draft.items.iter().enumerate().filter(move |(_, item)| is_new(item)).map(|(at, _)| at)
+    }
+
+    /// Takes some of what the note lists out of the closed batch, unless that is empty. Gives whether
+    /// that leaves a backlog. Partitions that would add holds wait, while the others bring the credits.
+    pub fn shorten_note(&mut self) -> Option<Room> {
+        let holds = Vec::from_iter(self.new_holds());
+        let items = &self.draft.items;
+        let queued = items.partition_point(|item| item.source == Source::Queue);
+        let (kept, room) = match &holds[holds.len() / 2..] {
+            later @ [first, ..] => {
+                self.paused.extend(later.iter().map(|&at| items[at].place.partition));
+                (*first, Room::Full)
             }
-        }
+            [] if queued < items.len() => (queued.midpoint(items.len()), Room::Left),
+            [] if queued > 0 => (queued / 2, Room::Full),
+            [] => return None,
+        };
+        self.give_back(kept);
+        Some(room)
     }
 
     /// Takes the events that are not covered out of the closed batch.
@@ -533,6 +561,10 @@ impl Cutter {
     /// The closed batch was saved with `cut`.
     pub fn saved(&mut self, cut: Cut, room: Room) -> Summary {
         let mut summary = Summary::default();
+        // Once the others have nothing more, the credits may lie behind the debits.
+        if room == Room::Left || cut.partitions.iter().any(|it| !it.released.runs().is_empty()) {
+            self.paused.clear();
+        }
         for Item { place, record, source, fate } in mem::take(&mut self.draft).items {
             if let (Source::Queue, Ok(event)) = (&source, &record.event) {
                 self.window.remember(place, event);
@@ -572,6 +604,7 @@ impl Cutter {
         self.give_back(0);
         self.draft = Draft::default();
         self.go_alone.clear();
+        self.paused.clear();
         let earlier = |partition| self.cut.partitions.get(partition);
         let was_passed = |place: Place| {
             earlier(place.partition)

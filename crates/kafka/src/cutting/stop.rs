@@ -1,6 +1,5 @@
 //! Why a connector cannot go on, and what to do about it.
 
-use super::places::Place;
 use super::skips::{Loss, Skip};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,12 +19,9 @@ pub enum Stop {
         skipping(event)
     )]
     NeverCovered { event: Skip },
-    #[error(
-        "{place}: it is the oldest of {count} events that would overdraw a balance, which is too many \
-         to hold back. Start again once their credits are in the topic, or see whether the ledger \
-         was founded on the books as of its first offsets"
-    )]
-    TooManyHeld { place: Place, count: usize },
+    /// A batch is shortened until its note fits, so this ends a connector only if an empty one's does not.
+    #[error("the offsets and the held debits do not fit a note")]
+    NoteFull,
     #[error("{}", skipping_losses(.0))]
     Lost(Vec<Loss>),
     /// Whether the ledger has taken any of that, only a look at the whole topic tells.

@@ -1,5 +1,7 @@
 //! The order and dates of batches, and debits that come before their credits.
 
+use rootbook_kafka::cutting::Stop;
+
 use crate::events::{event, partition};
 use crate::world::{World, advised, run_until_stopped};
 
@@ -98,4 +100,27 @@ fn a_debit_is_not_blamed_while_an_open_transaction_may_hide_its_credit() {
     (0..60).for_each(|_| world.batch(&mut it).unwrap());
     it.cutter.set_blocked(1, false);
     assert!((0..60).any(|_| world.batch(&mut it).is_err()));
+}
+
+/// Their offsets did not fit a note, and every start made the same batch.
+#[test]
+fn more_early_debits_than_a_note_holds_wait_in_their_partition_for_the_credits() {
+    const EARLY: usize = 9000;
+    let side = |name: &str, time_ms, amount| {
+        let change = |n| (time_ms, event(&format!("{name}-{n}"), &[(&format!("u{n}"), amount)]));
+        partition((0..EARLY).map(change)).into_iter().flat_map(|it| [it, None]).collect()
+    };
+    for credits_come in [true, false] {
+        let mut world = World::new(0, vec![side("debit", 0, -1), side("credit", 1, 1)], 2 * EARLY);
+        world.settings.most_held_batches = 3;
+        world.ends[1] *= u64::from(credits_come);
+        let mut it = world.start().unwrap();
+        let stop = (0..20).find_map(|_| world.batch(&mut it).err());
+        if credits_come {
+            assert_eq!((stop, world.applied().len()), (None, 2 * EARLY));
+            world.check_remaking();
+        } else {
+            assert!(matches!(stop, Some(Stop::NeverCovered { .. })), "{stop:?}");
+        }
+    }
 }

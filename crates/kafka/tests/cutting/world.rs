@@ -148,6 +148,12 @@ impl World {
         while it.cutter.undo_netting(&self.ledger.limits()) {
             it.sent = it.cutter.rows().map(change).collect();
         }
+        while matches!(it.cutter.cut(), Err(Stop::NoteFull)) {
+            if it.cutter.shorten_note().unwrap() == Room::Full {
+                it.room = Room::Full;
+            }
+            it.sent = it.cutter.rows().map(change).collect();
+        }
         it.closed = Some(it.cutter.cut()?.0);
         Ok(())
     }
