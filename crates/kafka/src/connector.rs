@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use rootbook_client::folder::ClusterFolder;
+use rootbook_client::folder::{ClusterFolder, EXCHANGE};
 use rootbook_client::submit::{Rows, RowsBuilder};
 use rootbook_exchange::{
     Exchange, Kind, KnownLimits, LastNote, OpenBatch, Outcome, Position, Reason, Row,
@@ -22,6 +22,7 @@ use tracing::{info, warn};
 use crate::cutting::{
     Cut, Cutter, Limited, PERIOD, Room, Settings, Skip, Skips, Stop, Summary, Unrelated,
 };
+use crate::kept_ids::KeptIds;
 use crate::shared::{Ended, Shared};
 use crate::start::{Source, Start, made_anew, rewritten};
 use crate::topic::{Brokers, Finding, Layout, Topic, feed, survey};
@@ -144,7 +145,8 @@ impl Connector {
             skipped: self.skipped.clone(),
         };
         let shared = Arc::new(Shared::new(Cutter::new(settings, cut)));
-        let reading = feed(brokers.clone(), source.id, shared.clone());
+        let kept = KeptIds { folder: self.cluster.path().join(EXCHANGE), topic: source.id };
+        let reading = feed(brokers.clone(), source.id, kept.clone(), shared.clone());
         let reading = AbortOnDropHandle::new(tokio::spawn(reading));
         let maker = Maker {
             connector: self,
@@ -159,6 +161,7 @@ impl Connector {
         tokio::select! {
             ended = reading => ended.context("the topic's reader failed")?,
             ended = maker.run(tell) => ended,
+            never = kept.keep(&shared) => match never {},
         }
     }
 
@@ -254,6 +257,7 @@ impl Maker<'_> {
         let cut = self.connector.cut_at(self.source, &position)?;
         self.position = position;
         let adopted = self.shared.cutter.lock().adopt(cut)?;
+        self.shared.has_moved.notify_one();
         adopted.map_err(|Unrelated| Ended::Afresh("they do not follow this connector's".into()))
     }
 
@@ -407,6 +411,7 @@ impl Maker<'_> {
                     let summary = cutter.saved(cut, room);
                     report(&summary, &cutter);
                     drop(cutter);
+                    self.shared.has_moved.notify_one();
                     tell(Decided::Saved { id, batch, root });
                     return Ok(Some(id));
                 }

@@ -8,10 +8,12 @@
 //! |---|---|
 //! | [`cutting`] | Decides what each batch holds, with no I/O and no clock |
 //! | `topic` | Reads the topic into that |
+//! | `kept_ids` | Keeps the ids of events that the topic may drop |
 //! | `connector` | Takes its batches to the ledger, or stands by while another connector does |
 
 mod connector;
 pub mod cutting;
+mod kept_ids;
 mod shared;
 mod start;
 mod topic;

@@ -11,12 +11,19 @@ use crate::cutting::{Cutter, Stop};
 pub(crate) struct Shared {
     pub cutter: Mutex<Cutter>,
     pub has_read: Notify,
+    /// The cutter has another last cut.
+    pub has_moved: Notify,
     began: Instant,
 }
 
 impl Shared {
     pub fn new(cutter: Cutter) -> Self {
-        Self { cutter: Mutex::new(cutter), has_read: Notify::new(), began: Instant::now() }
+        Self {
+            cutter: Mutex::new(cutter),
+            has_read: Notify::new(),
+            has_moved: Notify::new(),
+            began: Instant::now(),
+        }
     }
 
     pub fn now(&self) -> Duration {

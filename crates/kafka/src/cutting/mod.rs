@@ -51,6 +51,7 @@ pub use record::Record;
 pub use skips::{Loss, Skip, Skips};
 pub use stop::Stop;
 pub use trail::{Piece, Trail};
+pub use window::KeptId;
 use window::Window;
 
 /// With [`MOST_REPEAT_RUNS`], this leaves a note room for over a thousand held events.
@@ -172,6 +173,25 @@ impl Cutter {
         let queue = &mut self.queues[partition];
         (queue.read_to, queue.trail) = (start, Trail::starting_at(start));
         Ok(start)
+    }
+
+    /// Right after [`Self::begin`]: fills the part of the window that the partition no longer has.
+    pub fn recall(&mut self, partition: usize, kept: impl FnOnce() -> Vec<KeptId>) {
+        let (to, start) = (self.cut.partitions[partition].to, self.queues[partition].read_to);
+        let expired = to.saturating_sub(self.settings.remembered)..start.min(to);
+        if !expired.is_empty() {
+            let ids = kept().into_iter().filter(|id| expired.contains(&id.offset));
+            ids.for_each(|id| self.window.recall(partition, id));
+        }
+    }
+
+    /// What [`Self::recall`] may need later, once the partition is read up to the last cut. A held event
+    /// is in no batch, so if it is lost, it may be sent again.
+    pub fn ids(&self, partition: usize) -> Option<Vec<KeptId>> {
+        let cut = &self.cut.partitions[partition];
+        let is_read = self.queues[partition].read_to >= cut.to && self.check_log(partition).is_ok();
+        let ids = self.window.ids(partition).filter(|id| !cut.held.contains(id.offset));
+        is_read.then(|| ids.collect())
     }
 
     /// Fails if a later batch needs any of the `missing` offsets.

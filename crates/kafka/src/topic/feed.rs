@@ -21,6 +21,7 @@ use super::calls::Ask;
 use super::layout::Layout;
 use super::trouble::refusal;
 use crate::cutting::{Stop, TopicId};
+use crate::kept_ids::KeptIds;
 use crate::shared::{Ended, Shared};
 
 /// How long a broker may hold a fetch that finds nothing. A quiet topic's events wait for about two.
@@ -36,6 +37,7 @@ const BLOCK_IS_TOLD_AFTER: Duration = Duration::from_secs(5);
 struct Feed<'a> {
     brokers: &'a Brokers,
     id: TopicId,
+    kept: KeptIds,
     shared: &'a Shared,
     partitions: Vec<Progress>,
 }
@@ -63,9 +65,10 @@ struct Fetched {
 pub(crate) async fn feed(
     brokers: Arc<Brokers>,
     id: TopicId,
+    kept: KeptIds,
     shared: Arc<Shared>,
 ) -> Result<Infallible, Ended> {
-    let mut feed = Feed { brokers: &brokers, id, shared: &shared, partitions: Vec::new() };
+    let mut feed = Feed { brokers: &brokers, id, kept, shared: &shared, partitions: Vec::new() };
     let (mut fetches, mut busy) = (JoinSet::new(), BTreeSet::new());
     loop {
         let layout = brokers.layout()?;
@@ -110,6 +113,7 @@ impl Feed<'_> {
         let mut cutter = self.shared.cutter.lock();
         for (partition, offsets) in new.zip(offsets) {
             let offset = cutter.begin(partition, offsets.start, offsets.end)?;
+            cutter.recall(partition, || self.kept.read(partition));
             let cut = &cutter.last_cut().partitions[partition];
             let cursor = Cursor { offset, epoch: cut.epoch.filter(|_| offset == cut.to) };
             self.partitions.push(Progress { cursor, ..Progress::default() });

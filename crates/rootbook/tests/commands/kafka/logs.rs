@@ -179,6 +179,26 @@ fn a_topic_that_was_compacted_stops_it_and_one_skip_passes_every_gap() {
     shell.run(&line("--remake 1")).succeeds();
 }
 
+/// A new connector knew only the ids that were still in the topic.
+#[test]
+fn a_repeat_is_dropped_through_restarts_though_its_first_copy_has_expired() {
+    let broker = Broker::real(2);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let file = shell.path("c/exchange/kafka-ids-0");
+    for round in 1..=3 {
+        let before = fs::read(&file).ok();
+        broker.send(0, &deposit(&round.to_string(), "kim"));
+        broker.send(1, &deposit("1", "kim"));
+        let _running = shell.start(&connector(&broker, ""));
+        expect_balances(&shell, &[("kim", round)]);
+        eventually("the new id is kept", || {
+            fs::read(&file).is_ok_and(|now| now.len() > before.as_ref().map_or(0, Vec::len))
+        });
+        (0..2).for_each(|partition| broker.expire(partition, round));
+    }
+}
+
 #[test]
 fn a_topic_that_has_lost_unread_events_or_was_made_anew_stops_it() {
     let mut broker = Broker::real(1);
