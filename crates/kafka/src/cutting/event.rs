@@ -1,11 +1,13 @@
 //! An event: `{"id": TEXT, "rows": [ROW, ...]}`, whose rows go into one batch together. It may have `flows`.
 
 use std::borrow::Cow;
+use std::fmt;
 use std::ops::Range;
 
 use rootbook_books::{Columns, read_json_flows, read_json_row};
 use rootbook_exchange::{Asset, Flows, Kind, Row, Sign};
-use serde::Deserialize;
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 
@@ -33,14 +35,52 @@ struct Change {
 }
 
 /// Values stay raw, so that no message repeats an account. Other keys are the exchange's own.
-#[derive(Deserialize)]
+#[derive(Default)]
 struct Fields<'a> {
-    #[serde(borrow)]
     id: Option<&'a RawValue>,
-    #[serde(borrow)]
     rows: Option<Vec<&'a RawValue>>,
-    #[serde(borrow)]
     flows: Option<&'a RawValue>,
+    is_deleted: bool,
+}
+
+impl<'a> Visitor<'a> for Fields<'a> {
+    type Value = Self;
+
+    fn expecting(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("an event")
+    }
+
+    fn visit_map<Map: MapAccess<'a>>(mut self, mut map: Map) -> Result<Self, Map::Error> {
+        let mut seen = [false; 3];
+        while let Some(Text(key)) = map.next_key()? {
+            let Some(at) = ["id", "rows", "flows"].iter().position(|own| *own == key) else {
+                self.is_deleted |= says_deleted(&key, map.next_value::<&RawValue>()?.get());
+                continue;
+            };
+            match at {
+                _ if std::mem::replace(&mut seen[at], true) => {
+                    return Err(de::Error::custom("twice"));
+                }
+                0 => self.id = map.next_value()?,
+                1 => self.rows = map.next_value()?,
+                _ => self.flows = map.next_value()?,
+            }
+        }
+        Ok(self)
+    }
+}
+
+/// As the tools that copy a table's changes mark a row that was deleted. Words such as `cancel` are no
+/// mark here: an event may well tell of a cancelled order, and give the funds back.
+fn says_deleted(key: &str, value: &str) -> bool {
+    let is_any = |text: &str, words: &str| words.split(',').any(|it| text.eq_ignore_ascii_case(it));
+    let (key, value) = (key.trim_start_matches('_'), value.trim_matches('"'));
+    if is_any(key, "op,operation") {
+        return is_any(value, "d,delete");
+    }
+    let marks =
+        "deleted,is_deleted,isdeleted,deleted_at,deletedat,fivetran_deleted,ab_cdc_deleted_at";
+    is_any(key, marks) && !is_any(value, ",null,false,f,no,n,0")
 }
 
 #[derive(Deserialize)]
@@ -53,7 +93,9 @@ impl<'a> Fields<'a> {
         if !text.starts_with('{') {
             return Err("it is not a JSON object".into());
         }
-        let fields: Self = serde_json::from_str(text).map_err(|error| match error.is_data() {
+        let mut json = serde_json::Deserializer::from_str(text);
+        let fields = json.deserialize_map(Self::default()).and_then(|it| json.end().map(|()| it));
+        let fields = fields.map_err(|error| match error.is_data() {
             true => "it must have `id` once, and `rows` once, as a list".to_owned(),
             false => format!("it is not JSON: {error}"),
         })?;
@@ -76,7 +118,11 @@ impl EventId {
 impl Event {
     /// The error says what is wrong with it.
     pub fn parse(value: &[u8], columns: &Columns) -> Result<Self, String> {
-        let (id, Fields { rows, flows, .. }) = Fields::parse(value)?;
+        let (id, Fields { rows, flows, is_deleted, .. }) = Fields::parse(value)?;
+        if is_deleted && !columns.are_stated() {
+            let way_on = "To ignore all other keys, give `--columns change=change`";
+            return Err(format!("a key beside its `rows` marks it as deleted. {way_on}"));
+        }
         let rows = rows.ok_or("it has no `rows`")?;
         let flows = flows.map(|it| read_json_flows(it.get())).transpose();
         let mut event = Self {
@@ -140,6 +186,19 @@ mod tests {
         let untidy = parse(untidy).unwrap();
         assert_eq!((untidy.id, untidy.checksum), (plain.id, plain.checksum));
         assert!(untidy.rows().eq(plain.rows()));
+    }
+
+    /// A table of events that is emptied sends each again, marked so, and past the window it applied twice.
+    #[test]
+    fn an_event_that_is_marked_as_deleted_is_refused_unless_the_columns_are_stated() {
+        let with = |key: &str| format!(r#"{{"id": "1", {key}, "rows": [{ROW}]}}"#);
+        for key in [r#""__deleted": "true""#, r#""Deleted": true"#, r#""__op": "d""#] {
+            assert!(parse(&with(key)).unwrap_err().contains("as deleted"), "{key}");
+            assert!(Event::parse(with(key).as_bytes(), &"change=change".parse().unwrap()).is_ok());
+        }
+        for key in [r#""__deleted": "false""#, r#""deleted_at": null"#, r#""op": "cancel""#] {
+            assert!(parse(&with(key)).is_ok(), "{key}");
+        }
     }
 
     #[test]
