@@ -86,6 +86,18 @@ mod tests {
         Layout { id: [id; 16], leaders: leaders.iter().map(leader).collect(), ..Layout::default() }
     }
 
+    /// The connector took its answer for a topic that is not there, and exited.
+    #[test]
+    fn a_broker_that_knows_no_broker_yet_says_nothing_of_the_topic() {
+        // No throttle, brokers or cluster id, a controller, and the topic `t` with error 3.
+        let bytes =
+            [&[0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 2, 0, 3, 2, b't'][..], &[0; 17], &[1], &[0; 6]];
+        let answer = MetadataResponse::decode_v11(&mut &bytes.concat()[..]).unwrap();
+        assert_eq!(answer.topics[0].error_code, ErrorCode::UnknownTopicOrPartition);
+        let error = Layout::of(answer).unwrap_err();
+        assert!(matches!(error, KrafkaError::Broker { code: ErrorCode::BrokerNotAvailable, .. }));
+    }
+
     #[test]
     fn a_leader_that_was_replaced_is_not_believed_until_the_topic_is_another() {
         let mut layouts = Layouts::default();
