@@ -126,6 +126,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [Seeing PostgreSQL's migrations](postgres-migrations.md)
 - [What the PostgreSQL trigger costs a trade](postgres-rate.md)
 - [The Kafka connector](kafka-connector.md)
+- [Reading Apache Kafka exactly](kafka-reader.md)
 - [Limits on batches](limits.md)
 - [The signing key in an HSM](hsm.md)
 - [The exchange's client in Python](python-client.md)

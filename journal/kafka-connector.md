@@ -44,6 +44,8 @@ Holding every debit that is not provably covered needs no rejection, but would h
 
 ## The library
 
+This and the next section are as of 0.4.0. [The reader](kafka-reader.md) has since been written anew, and run on Apache Kafka.
+
 | Crate | Found |
 |---|---|
 | `rdkafka` | It builds librdkafka, which is C. |
@@ -76,8 +78,7 @@ The ledger was on the same machine. Since batches are not pipelined, a far ledge
 
 ## Next
 
-1. Run it against Apache Kafka.
-2. Metrics: lag, held events and repeats.
+Metrics: lag, held events and repeats.
 
 ## What a tester found
 

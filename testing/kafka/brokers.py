@@ -15,7 +15,13 @@ from pathlib import Path
 from typing import Any
 
 from confluent_kafka import KafkaException, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewTopic
+from confluent_kafka.admin import (
+    AdminClient,
+    AlterConfigOpType,
+    ConfigEntry,
+    ConfigResource,
+    NewTopic,
+)
 
 HERE = Path(__file__).resolve().parent
 SCRIPT = HERE.parents[1] / "scripts/kafka-broker"
@@ -55,8 +61,13 @@ class Brokers:
         for node in nodes:
             Path(f"kafka/{node}/log").unlink(missing_ok=True)
             own = ["process.roles=controller"] * (node == 0) + self.settings(node)
-            own += [f"transaction.state.log.replication.factor={len(self.ids)}", *os.environ.get("SETTINGS", "").split()]
-            self.running[node] = self.stack.enter_context(subprocess.Popen([SCRIPT, "kafka", str(PORT), str(node), *own]))
+            own += [
+                f"transaction.state.log.replication.factor={len(self.ids)}",
+                *os.environ.get("SETTINGS", "").split(),
+            ]
+            self.running[node] = self.stack.enter_context(
+                subprocess.Popen([SCRIPT, "kafka", str(PORT), str(node), *own])
+            )
             self.stack.callback(self.running[node].kill)
         logs = [Path(f"kafka/{node}/log") for node in nodes]
         until("Kafka starts", lambda: all(it.exists() and "Kafka Server started" in it.read_text() for it in logs))
@@ -68,8 +79,12 @@ class Brokers:
             self.running[node].wait()
 
     def create(self, replicas: list[list[int]], config: dict[str, str] | None = None) -> None:
-        done(self.admin.create_topics([NewTopic(TOPIC, len(replicas), replica_assignment=replicas, config=config or {})]))
-        until("there are leaders", lambda: [self.leader(at) for at in range(len(replicas))] == [it[0] for it in replicas])
+        done(
+            self.admin.create_topics([NewTopic(TOPIC, len(replicas), replica_assignment=replicas, config=config or {})])
+        )
+        until(
+            "there are leaders", lambda: [self.leader(at) for at in range(len(replicas))] == [it[0] for it in replicas]
+        )
         time.sleep(1)
         self.plain = self.producer()
 
@@ -84,7 +99,9 @@ class Brokers:
         until("the replicas are in sync", lambda: len(getattr(self.partition(partition), "isrs", [])) == nodes)
 
     def configure(self, config: dict[str, str]) -> None:
-        entries = [ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET) for name, value in config.items()]
+        entries = [
+            ConfigEntry(name, value, incremental_operation=AlterConfigOpType.SET) for name, value in config.items()
+        ]
         done(self.admin.incremental_alter_configs([ConfigResource("topic", TOPIC, incremental_configs=entries)]))
         time.sleep(1)
 
@@ -115,7 +132,9 @@ class Brokers:
         producer = self.plain if by is None else by
         errors = []
         for value in values:
-            producer.produce(TOPIC, value, partition=partition, on_delivery=lambda error, _: errors.append(error), **more)
+            producer.produce(
+                TOPIC, value, partition=partition, on_delivery=lambda error, _: errors.append(error), **more
+            )
         assert producer.flush(120) == 0 and not any(errors), errors
 
     @contextmanager

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plays faults of Apache Kafka against `rootbook kafka`. The books must match, or every start must stop alike.
 
-    faults.py [WORD...]    plays those whose names have a word, or all, which takes about 20 minutes
+    faults.py [WORD...]    plays those whose names have a word, or all, which takes about 12 minutes
 
 It needs `pip install confluent-kafka`, openssl, etcd, and 50 ports from ROOTBOOK_PORT. ROOTBOOK names the command,
 and SETTINGS may add to the brokers'. The quick cases are in crates/rootbook/tests/commands/kafka too.
@@ -20,7 +20,7 @@ from functools import partial
 from pathlib import Path
 
 from brokers import PORT, TOPIC, Brokers, address, done, slow_line, until
-from confluent_kafka import ElectionType, TopicPartition
+from confluent_kafka import ElectionType, KafkaException, TopicPartition
 from confluent_kafka.admin import (
     AclBinding,
     AclOperation,
@@ -34,7 +34,9 @@ from ledgers import NAMES, Ledgers
 SPREAD = [[1, 2, 3], [2, 3, 1], [3, 1, 2]]
 
 
-def begin(stack: ExitStack, replicas: list[list[int]], config: dict[str, str] | None = None, **more: str) -> tuple[Brokers, Ledgers]:
+def begin(
+    stack: ExitStack, replicas: list[list[int]], config: dict[str, str] | None = None, **more: str
+) -> tuple[Brokers, Ledgers]:
     kafka = Brokers(stack, max(map(max, replicas)))
     kafka.create(replicas, config)
     ledgers = Ledgers(stack, kafka, **more)
@@ -125,7 +127,7 @@ def unclean(taker: str, stack: ExitStack) -> None:
         (producer.commit_transaction if taker == "marker" else producer.abort_transaction)()
     kafka.send(0, *deposits(kafka, 2), by=kafka.producer())
     ledgers.hand_over()
-    # The running ones may have stopped at any length of the new log, and must say the same.
+
     ledgers.go_on(ledgers.expect_stop("partition 0 no longer has the events"))
 
 
@@ -166,7 +168,9 @@ def deleted(stack: ExitStack) -> None:
     for name in "running", "standby":
         ledgers.connectors[name].send_signal(signal.SIGCONT)
     ledgers.hand_over()
-    ledgers.go_on(ledgers.expect_stop("partition 0 has lost offsets 2 to 3, whose events are in no batch. So has another"))
+    ledgers.go_on(
+        ledgers.expect_stop("partition 0 has lost offsets 2 to 3, whose events are in no batch. So has another")
+    )
 
 
 def expired_first_copy(stack: ExitStack) -> None:
@@ -196,7 +200,10 @@ def compaction(stack: ExitStack) -> None:
     time.sleep(1)
     kafka.send(0, kafka.event({"max": 1}), key="max")
     segments = Path(f"kafka/1/data/{TOPIC}-0")
-    until("the cleaner has run", lambda: subprocess.run(["grep", "-qr", "--include=*.log", "gone", segments], check=False).returncode == 1)
+    until(
+        "the cleaner has run",
+        lambda: subprocess.run(["grep", "-qr", "--include=*.log", "gone", segments], check=False).returncode == 1,
+    )
     ledgers.connect("restarted")
     ledgers.expect_stop("is compacted", ["restarted"])
     kafka.configure({"cleanup.policy": "delete"})
@@ -227,7 +234,9 @@ def many_partitions(stack: ExitStack) -> None:
     line = f"etcd --listen-client-urls {clients} --advertise-client-urls {clients} --listen-peer-urls {peers}"
     line += f" --initial-advertise-peer-urls {peers} --initial-cluster default={peers}"
     stack.callback(stack.enter_context(subprocess.Popen(line.split(), stderr=subprocess.DEVNULL)).kill)
-    kafka, ledgers = begin(stack, [[1 + at % 3] for at in range(256)], init=f"--anchor etcd://127.0.0.1:{PORT + 40}/{{}}")
+    kafka, ledgers = begin(
+        stack, [[1 + at % 3] for at in range(256)], init=f"--anchor etcd://127.0.0.1:{PORT + 40}/{{}}"
+    )
     ledgers.kill("restarted")
     for number, value in enumerate(deposits(kafka, 50_000)):
         kafka.plain.produce(TOPIC, value, partition=number % 250)
@@ -248,7 +257,9 @@ def clocks(kind: str, stack: ExitStack) -> None:
 
 
 def codecs(stack: ExitStack) -> None:
-    kafka, ledgers = begin(stack, [[1], [1]], {"max.message.bytes": str(8 << 20)}, init="--max-rows 70", flags="--remember 1")
+    kafka, ledgers = begin(
+        stack, [[1], [1]], {"max.message.bytes": str(8 << 20)}, init="--max-rows 70", flags="--remember 1"
+    )
     for codec in "none", "gzip", "snappy", "lz4", "zstd":
         producer = kafka.producer({"compression.type": codec, "linger.ms": 200, "message.max.bytes": 8 << 20})
         kafka.send(0, *deposits(kafka, 1000), by=producer)
@@ -290,7 +301,10 @@ def security(stack: ExitStack) -> None:
         subprocess.run(line.split(), check=True, capture_output=True)
     Path("both.pem").write_text(Path("broker.key").read_text() + Path("broker.pem").read_text())
     own, secure = "listener.name.sasl_ssl", f"127.0.0.1:{PORT + 10}"
-    everywhere = ["authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer", "super.users=User:ANONYMOUS"]
+    everywhere = [
+        "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+        "super.users=User:ANONYMOUS",
+    ]
     settings = [
         f"listeners=PLAINTEXT://{address(1)},SASL_SSL://{secure}",
         "ssl.keystore.type=PEM\nssl.keystore.location=both.pem\nssl.truststore.type=PEM\nssl.truststore.location=client.pem",
@@ -301,7 +315,9 @@ def security(stack: ExitStack) -> None:
     kafka.create([[1], [1]])
 
     def rule(operation: AclOperation, permission: AclPermissionType) -> None:
-        binding = AclBinding(ResourceType.TOPIC, TOPIC, ResourcePatternType.LITERAL, "User:ledger", "*", operation, permission)
+        binding = AclBinding(
+            ResourceType.TOPIC, TOPIC, ResourcePatternType.LITERAL, "User:ledger", "*", operation, permission
+        )
         done(kafka.admin.create_acls([binding]))
 
     rule(AclOperation.READ, AclPermissionType.ALLOW)
@@ -353,11 +369,17 @@ def play(name: str) -> bool:
         try:
             with ExitStack() as stack:
                 FAULTS[name](stack)
-        except Exception:
+        except (AssertionError, KafkaException):
             print(f"FAULT {name}\n{traceback.format_exc(limit=-3)}")
             for log in NAMES:
                 lines = Path(f"{log}.log").read_text().splitlines() if Path(f"{log}.log").exists() else []
-                print(log, *[line for line in lines if not line.startswith("saved")][-5:], *lines[-1:], sep="\n  ", flush=True)
+                print(
+                    log,
+                    *[line for line in lines if not line.startswith("saved")][-5:],
+                    *lines[-1:],
+                    sep="\n  ",
+                    flush=True,
+                )
             return False
     print(f"right {name} ({time.monotonic() - began:.0f} s)", flush=True)
     return True

@@ -38,7 +38,9 @@ class Ledgers:
 
     def spawn(self, name: str, line: str) -> subprocess.Popen[bytes]:
         with open(f"{name}.log", "w") as log:
-            process = subprocess.Popen([ROOTBOOK, *line.split()], stdout=log, stderr=log, env=os.environ | self.variables)
+            process = subprocess.Popen(
+                [ROOTBOOK, *line.split()], stdout=log, stderr=log, env=os.environ | self.variables
+            )
         self.stack.enter_context(process)
         self.stack.callback(process.kill)
         return process
