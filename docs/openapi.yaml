@@ -1185,6 +1185,7 @@ components:
         handovers: {$ref: "#/components/schemas/Attested/properties/handovers"}
         cosignatures: {$ref: "#/components/schemas/Attested/properties/cosignatures"}
         behind: {type: integer, minimum: 0, description: Only with `cosigned=true`. How many later batches the server has.}
+        was_newest: {type: boolean, description: Only with `cosigned=true`. No later root existed when the request came.}
     Trust:
       type: object
       description: "`docs/spec.md` says what each field demands."

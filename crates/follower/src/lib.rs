@@ -3,6 +3,7 @@
 pub mod auditor;
 mod last_batches;
 pub mod prover;
+mod receipts;
 mod recent_totals;
 mod unconfirmed;
 

@@ -158,7 +158,9 @@ export async function fetchProven(link: Link, file: TrustFile): Promise<Fetched>
     balance: balances[index] === "0" ? null : balances[index],
     nonce,
   }));
-  const behind = asU64(answer.behind ?? 0n, "behind");
+  // A batch that closed during the wait for cosignatures has nothing that the user could have missed.
+  const wasNewest = answer.was_newest === true;
+  const behind = wasNewest ? 0n : asU64(answer.behind ?? 0n, "behind");
   const hasAbsence = entries.some(({ balance }) => balance === null);
   const receipt = {
     version: 1,
@@ -166,7 +168,7 @@ export async function fetchProven(link: Link, file: TrustFile): Promise<Fetched>
     ...entryFields(entries),
     batch,
     root: answer.root,
-    stale: behind > 0n || answer.stale,
+    stale: !wasNewest && (behind > 0n || answer.stale),
     reveals_proof_key: hasAbsence,
     ...(hasAbsence && { proof_key: toHex(credential.proofKey), certificate: toHex(credential.certificateBytes) }),
     proof: answer.proof,

@@ -200,7 +200,9 @@ impl ProofServer {
     ) -> Result<CosignedAnswer, FetchError> {
         let count = cosigners.map_or(String::new(), |count| format!("&cosigners={count}"));
         let path = format!("/v1/checks?catch_up=true&cosigned=true{count}");
-        self.post(&path, request, Duration::ZERO).await
+        // After a long outage of the auditors, that root has to come from the store.
+        let patient = self.clone().with_timeout(LONGEST_PROOF);
+        self.while_alive(patient.post(&path, request, Duration::ZERO)).await
     }
 
     /// Like [`Self::fetch_attested`], but waits for as long as the server shows that it is alive.

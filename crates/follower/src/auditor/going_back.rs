@@ -14,9 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rootbook_client::trust_files::TrustFiles;
 use rootbook_feed::calls::{Cosigner, uncosigned};
 use rootbook_io::{Disk, Host, Lane, Metrics, Retry};
-use rootbook_protocol::{BatchNumber, Encoded, Evidence, SignedHeader, SliceRange};
+use rootbook_protocol::{BatchNumber, Encoded, Evidence, SignedHeader, SliceRange, Trust};
 use rootbook_replica::{
     Accepted, EVIDENCE_FILE, Phase, StoredRecord, add_stretch, ended_stretches,
 };
@@ -25,8 +26,8 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::auditor::outbox::Outbox;
-use crate::auditor::receipts::Runs;
 use crate::auditor::{backlog, feed_client, follower};
+use crate::receipts::{Demand, Runs};
 
 const FOLDER: &str = "earlier";
 const MOST_PARTS: usize = 8;
@@ -112,7 +113,9 @@ impl Outbox {
             };
             let gaps = stretches.iter().fold(gaps, outside);
             let slicing = newest.signed.header.slicing;
-            let gaps = self.without_receipts(&server, slicing, gaps).await?;
+            let files = TrustFiles::of_member(Trust::clone(&self.trust.borrow()), Vec::new());
+            let (demand, roster) = (Demand { files, slicing }, self.transport.roster());
+            let gaps = demand.unmet(gaps, &server, &roster, &*self.host.workers).await?;
             let Some((first_gap, last_gap)) = gaps.first().zip(gaps.last()) else {
                 return Ok(self.in_folder(|folder| remove_trees(folder, None)).await?);
             };

@@ -13,7 +13,6 @@ mod live_totals;
 mod outbox;
 mod own_history;
 mod peers;
-mod receipts;
 mod settings;
 mod totals_file;
 mod totals_log;

@@ -62,47 +62,57 @@ impl<'a> Admitted<'a> {
     }
 
     pub async fn proof(&mut self, prover: &Prover) -> Result<ProofAnswer, Refusal> {
-        Ok(self.prove(prover).await?.answer)
+        let (Answered { mut answer, .. }, freshness) = self.prove(prover).await?;
+        self.finish(prover, &mut answer, freshness.is_fresh());
+        Ok(answer)
     }
 
     /// When the wait runs out, it gives the cosignatures that there are.
     pub async fn check(&mut self, prover: &Prover, wait: Wait) -> Result<Checked, Refusal> {
-        let Answered { answer, signed, age } = match self.prove(prover).await {
-            Err(refusal) if refusal.status == StatusCode::NOT_FOUND => {
-                return Err(Box::pin(unless_stale(prover, refusal)).await);
-            }
-            answered => answered?,
-        };
-        let signed = header_of(prover, &answer, signed).ok_or_else(catching_up)?;
-        let attestation = Box::pin(attest(prover, signed, age, wait, self.large.as_mut())).await?;
-        Ok(Checked { answer, attestation })
+        let (mut checked, freshness) = self.draft_check(prover, wait).await?;
+        self.finish(prover, &mut checked.answer, freshness.is_fresh());
+        Ok(checked)
     }
 
-    pub fn count(&self, prover: &Prover, answer: &ProofAnswer) {
+    /// [`Self::check`], for a caller that may yet answer otherwise.
+    pub async fn draft_check(
+        &mut self,
+        prover: &Prover,
+        wait: Wait,
+    ) -> Result<(Checked, Freshness), Refusal> {
+        let (Answered { answer, signed, age }, freshness) = self.prove(prover).await?;
+        let signed = header_of(prover, &answer, signed).ok_or_else(catching_up)?;
+        let attestation = Box::pin(attest(prover, signed, age, wait, self.large.as_mut())).await?;
+        Ok((Checked { answer, attestation }, freshness))
+    }
+
+    /// Every proof leaves by this, once.
+    pub fn finish(&self, prover: &Prover, answer: &mut ProofAnswer, is_fresh: bool) {
+        answer.stale = !is_fresh;
+        prover.note_answered(answer.batch);
         prover.meters.answered(self.arrived, answer.balances.len(), answer.stale);
     }
 
-    async fn prove(&mut self, prover: &Prover) -> Result<Answered, Refusal> {
+    /// At that batch, whichever the user named. It is still to be [finished](Self::finish).
+    pub async fn draft_at(
+        &mut self,
+        prover: &Prover,
+        batch: BatchNumber,
+    ) -> Result<ProofAnswer, Refusal> {
+        Ok(prove_at(prover, batch, self).await?.answer)
+    }
+
+    async fn prove(&mut self, prover: &Prover) -> Result<(Answered, Freshness), Refusal> {
         let catch_up = self.catch_up;
-        let (mut answered, freshness) = match self.request.batch {
+        let proved = match self.request.batch {
             // Proved before the round, during which the oldest root could leave the window. `stale` is
             // then about this server, and not about the batch that was named.
             Some(batch) => (prove_at(prover, batch, self).await?, prover.freshness(catch_up).await),
             None => prove_newest(prover, self.request.tags.clone(), catch_up).await?,
         };
         self.under_way = None;
-        answered.answer.stale = !freshness.is_fresh();
-        self.count(prover, &answered.answer);
-        Ok(answered)
+        Ok(proved)
     }
-}
-
-/// A stale server cannot tell that a batch is still to come. Another may well have it.
-async fn unless_stale(prover: &Prover, not_yet: Refusal) -> Refusal {
-    if prover.freshness(false).await.is_fresh() {
-        return not_yet;
-    }
-    Refusal::unavailable(format!("{}, and this proof server is stale", not_yet.message))
 }
 
 /// Another range's holder may have set the answer back from the batch that it began under.
@@ -130,7 +140,6 @@ async fn prove_at(
         };
         let signed = recent.published().signed;
         let answer = routing::prove(prover, recent, tags.clone(), Leeway::None).await?;
-        prover.note_answered(batch);
         Ok::<_, Refusal>(Answered { answer, signed, age: Age::Recent })
     };
     match recent.await {
@@ -188,7 +197,6 @@ async fn prove_newest(
         Freshness::Behind { .. } | Freshness::Stale => held.saturating_sub(ALLOWED_LAG),
     };
     let answer = routing::prove(prover, pinned, tags, Leeway::BackTo(oldest.max(answered))).await?;
-    prover.note_answered(answer.batch);
     // A repair, or another range's holder, may have set the answer back since the round, or to
     // before an earlier answer.
     let has_gone_back = answer.batch < answered;

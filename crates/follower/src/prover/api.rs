@@ -52,7 +52,10 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
         }
         _ => Err(Refusal::no_route()),
     };
-    let mut response = answer.unwrap_or_else(Refusal::into_response);
+    let mut response = match answer {
+        Ok(response) => response,
+        Err(refusal) => Box::pin(unless_stale(prover, refusal)).await.into_response(),
+    };
     if is_cacheable {
         // Unless told otherwise, a proxy may go on serving an old root or trust file.
         let caching = response.headers_mut().entry(header::CACHE_CONTROL);
@@ -62,6 +65,26 @@ pub async fn handle(prover: &Prover, request: Request) -> Result<Response, Refus
         allow_any_page(&mut response);
     }
     Ok(response)
+}
+
+/// A stale server cannot tell that a batch, a time or an asset is still to come. Another may well have it.
+async fn unless_stale(prover: &Prover, refusal: Refusal) -> Refusal {
+    if refusal.status != StatusCode::NOT_FOUND || refusal == Refusal::no_route() {
+        return refusal;
+    }
+    let is_fresh = async {
+        // First, since it may catch up during the round.
+        let held = prover.newest()?.published().batch();
+        let _waiting = prover.root_waits.enter()?;
+        Ok(prover.freshness(false).await.holding(held).is_fresh())
+    };
+    match is_fresh.await {
+        Ok(true) => refusal,
+        Ok(false) => {
+            Refusal::unavailable(format!("{}, and this proof server is stale", refusal.message))
+        }
+        Err(unable) => unable,
+    }
 }
 
 /// A browser's question whether a page may make a call.
@@ -85,8 +108,8 @@ async fn checks(prover: &Prover, request: Request) -> Result<Response, Refusal> 
     let wait = Wait::of(&request, Wanted::ByTrustFile, wait_ms)?;
     let mut admitted = Admitted::new(prover, request, format).await?;
     let bytes = if may_go_back {
-        let (checked, behind) = Box::pin(cosigned::check(prover, &mut admitted, wait)).await?;
-        format.with_lag(format.join(&checked.answer, &checked.attestation), behind)
+        let (checked, lag) = Box::pin(cosigned::check(prover, &mut admitted, wait)).await?;
+        format.with_lag(format.join(&checked.answer, &checked.attestation), lag)
     } else {
         let checked = admitted.check(prover, wait).await?;
         format.join(&checked.answer, &checked.attestation)

@@ -85,7 +85,9 @@ pub async fn answer(prover: &Prover, request: Request) -> Result<Response, Refus
         let answer = Answer::signed(&period, &asked.tags, listed, &key, mandate)?;
         Ok(serde_json::to_vec(&answer).expect("answers have string keys"))
     });
-    Ok(reply::typed(reply::JSON, pass.holding(json.await?)))
+    let json = json.await?;
+    prover.note_answered(period.closing.batch);
+    Ok(reply::typed(reply::JSON, pass.holding(json)))
 }
 
 /// With no end named, it ends at the newest batch. A shorter list would pass for all that there is.

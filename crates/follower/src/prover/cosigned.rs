@@ -4,135 +4,152 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use rootbook_protocol::{BatchNumber, Header};
-use rootbook_replica::Pinned;
+use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 use rootbook_rpc::Refusal;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::prover::answering::{Admitted, Checked};
-use crate::prover::attestations::Attestation;
+use crate::prover::attestations::{Attestation, Wanted};
 use crate::prover::attesting::{Age, Wait, attest};
-use crate::prover::routing::{self, Leeway};
+use crate::prover::format::Lag;
 use crate::prover::server::Prover;
 
-/// One of the latest roots, with all the cosignatures that are wanted.
-struct Cosigned {
-    pinned: Pinned,
-    attestation: Arc<Attestation>,
-}
+/// How long the store may keep a user from a served pin.
+const STORE_PATIENCE: Duration = Duration::from_secs(1);
 
-impl Cosigned {
-    fn batch(&self) -> BatchNumber {
-        self.pinned.published().batch()
-    }
-}
-
-/// Also says how many later batches this server has. If there are any, the answer is stale.
-///
-/// It waits for the newest root's cosignatures as any check does. With no cosigned root among the
-/// latest, it goes back to a served pin, or else gives what any check would.
+/// It waits for the newest root's cosignatures as any check does, and then goes back to the newest root
+/// that has them. If it finds none, it gives what any check would.
 pub async fn check(
     prover: &Prover,
     admitted: &mut Admitted<'_>,
     wait: Wait,
-) -> Result<(Checked, u64), Refusal> {
+) -> Result<(Checked, Lag), Refusal> {
     if admitted.request.batch.is_some() {
         return Err(Refusal::bad_request("name a batch or ask for cosigned=true, and not both"));
     }
+    let (mut checked, was_newest) = newest_cosigned(prover, admitted, wait).await?;
+    let behind = prover.newest()?.published().batch().saturating_since(checked.answer.batch);
+    admitted.finish(prover, &mut checked.answer, was_newest && behind == 0);
+    Ok((checked, Lag { behind, was_newest }))
+}
+
+/// Also says whether it was the newest of all.
+async fn newest_cosigned(
+    prover: &Prover,
+    admitted: &mut Admitted<'_>,
+    wait: Wait,
+) -> Result<(Checked, bool), Refusal> {
     let newest = *prover.newest()?.published().header();
-    match newest_cosigned(prover, newest.batch, wait) {
-        Some(earlier) if is_hopeless(prover, earlier.batch() + 1, &newest, wait) => {
-            return under(prover, earlier, admitted).await;
-        }
-        Some(_) => {}
-        None => {
-            if let Some(checked) = under_pin(prover, &newest, admitted, wait).await? {
-                return stale(prover, checked, admitted);
-            }
-        }
+    let is_hopeless = is_hopeless(prover, &newest, wait);
+    if is_hopeless && let Some(earlier) = go_back(prover, newest.batch, admitted, wait).await? {
+        return Ok((earlier, false));
     }
-    let checked = admitted.check(prover, wait).await;
+    let checked = admitted.draft_check(prover, wait).await;
     let before = match &checked {
-        Ok(checked) if checked.attestation.meets(wait.wanted) => None,
-        Ok(checked) => checked.answer.batch.checked_sub(1),
+        Ok((checked, _)) if is_hopeless || checked.attestation.meets(wait.wanted) => None,
+        Ok((checked, _)) => checked.answer.batch.checked_sub(1),
         // As when too many are waiting.
         Err(_) => newest.batch.checked_sub(1),
     };
-    match before.and_then(|before| newest_cosigned(prover, before, wait)) {
-        Some(earlier) => under(prover, earlier, admitted).await,
-        None => Ok((checked?, 0)),
+    if let Some(before) = before
+        && let Some(earlier) = go_back(prover, before, admitted, wait).await?
+    {
+        return Ok((earlier, false));
     }
+    let (checked, freshness) = checked?;
+    let was_newest = freshness.ledger_at_most().is_some_and(|it| it <= checked.answer.batch);
+    Ok((checked, was_newest))
 }
 
-fn newest_cosigned(prover: &Prover, last: BatchNumber, wait: Wait) -> Option<Cosigned> {
-    let oldest = *prover.reader.window()?.start();
-    oldest.through(last).rev().find_map(|batch| {
-        let pinned = prover.reader.pin(batch).ok()?;
-        let signed = pinned.published().signed;
-        let handovers = prover.handovers.leading_to(&signed.header).now_or_never()?;
-        let attestation = prover.attestations.now(&signed, &handovers);
-        attestation.meets(wait.wanted).then_some(Cosigned { pinned, attestation })
-    })
-}
-
-/// Whether the auditors are further behind than the caller would wait, going by the first batch that
-/// they owe. So while they are away, nobody waits.
-fn is_hopeless(prover: &Prover, owed: BatchNumber, newest: &Header, wait: Wait) -> bool {
-    let owed = prover.reader.pin(owed).map(|owed| *owed.published().header());
-    owed.is_ok_and(|owed| {
+/// Whether the auditors are further behind than the caller would wait, going by the first of the latest
+/// roots that they owe. So while they are away, nobody waits.
+fn is_hopeless(prover: &Prover, newest: &Header, wait: Wait) -> bool {
+    let owed = match in_memory(prover, newest.batch, wait.wanted) {
+        Some(cosigned) => Some(batch_of(&cosigned) + 1),
+        None => oldest_after_others(prover),
+    };
+    let owed = owed.and_then(|owed| Some(*prover.reader.pin(owed).ok()?.published().header()));
+    owed.is_some_and(|owed| {
         owed.batch <= newest.batch
             && Duration::from_millis(newest.time_ms.saturating_sub(owed.time_ms)) >= wait.longest
     })
 }
 
-/// A stale answer needs no word from the ledger.
-async fn under(
+/// Under the newest cosigned root up to `last`. A stale answer needs no word from the ledger.
+async fn go_back(
     prover: &Prover,
-    Cosigned { pinned, attestation }: Cosigned,
-    admitted: &Admitted<'_>,
-) -> Result<(Checked, u64), Refusal> {
-    let tags = admitted.request.tags.clone();
-    let proved = routing::prove(prover, pinned, tags, Leeway::None).await;
-    // The user named no batch, so none is too old or still to come.
-    let answer = proved.map_err(|refusal| Refusal::unavailable(refusal.message))?;
-    stale(prover, Checked { answer, attestation }, admitted)
-}
-
-/// Under the latest served pin that has its cosignatures, if the auditors owe every root in memory.
-/// Any other past batch would have to be rebuilt, and a crowd there would only be refused.
-async fn under_pin(
-    prover: &Prover,
-    newest: &Header,
+    last: BatchNumber,
     admitted: &mut Admitted<'_>,
     wait: Wait,
 ) -> Result<Option<Checked>, Refusal> {
-    let oldest = prover.reader.window().map(|window| *window.start());
-    let oldest = oldest.filter(|_| prover.reader.holds_full_window());
-    let Some(oldest) = oldest.filter(|&oldest| is_hopeless(prover, oldest, newest, wait)) else {
-        return Ok(None);
-    };
+    if let Some(recent) = in_memory(prover, last, wait.wanted) {
+        return under(prover, recent, admitted).await.map(Some);
+    }
+    let Some(oldest) = oldest_after_others(prover) else { return Ok(None) };
     let at_once = Wait { deadline: Instant::now(), ..wait };
-    for signed in prover.past.served.headers_before(oldest) {
-        let attested = attest(prover, signed, Age::Past, at_once, None).await;
-        let Some(attestation) = attested.ok().filter(|it| it.meets(wait.wanted)) else { continue };
-        if let Some(pass) = &mut admitted.large {
-            pass.move_to(&prover.large_served_requests)?;
-        }
-        let proved = prover.past.served.prove(signed.header.batch, &admitted.request.tags);
-        if let Some(answer) = proved.await? {
-            return Ok(Some(Checked { answer, attestation }));
+    let pin = served_pin(prover, oldest, at_once).await;
+    let stored = Box::pin(in_store(prover, oldest, at_once));
+    let stored = match pin {
+        Some(_) => timeout(STORE_PATIENCE, stored).await.ok().flatten(),
+        None => stored.await,
+    };
+    let stored = stored.filter(|it| Some(batch_of(it)) > pin.as_deref().map(batch_of));
+    // That one has to be rebuilt, so a crowd there may be refused.
+    let mut checked = Ok(None);
+    for attestation in stored.into_iter().chain(pin) {
+        checked = under(prover, attestation, admitted).await.map(Some);
+        if checked.is_ok() {
+            break;
         }
     }
-    Ok(None)
+    checked
 }
 
-fn stale(
+async fn under(
     prover: &Prover,
-    mut checked: Checked,
-    admitted: &Admitted<'_>,
-) -> Result<(Checked, u64), Refusal> {
-    checked.answer.stale = true;
-    admitted.count(prover, &checked.answer);
-    let behind = prover.newest()?.published().batch().saturating_since(checked.answer.batch);
-    Ok((checked, behind))
+    attestation: Arc<Attestation>,
+    admitted: &mut Admitted<'_>,
+) -> Result<Checked, Refusal> {
+    let proved = admitted.draft_at(prover, batch_of(&attestation)).await;
+    // The user named no batch, so none is too old or still to come.
+    let answer = proved.map_err(|refusal| Refusal::unavailable(refusal.message))?;
+    Ok(Checked { answer, attestation })
+}
+
+fn in_memory(prover: &Prover, last: BatchNumber, wanted: Wanted) -> Option<Arc<Attestation>> {
+    let oldest = *prover.reader.window()?.start();
+    oldest.through(last).rev().find_map(|batch| {
+        let signed = prover.reader.pin(batch).ok()?.published().signed;
+        let handovers = prover.handovers.leading_to(&signed.header).now_or_never()?;
+        Some(prover.attestations.now(&signed, &handovers)).filter(|it| it.meets(wanted))
+    })
+}
+
+async fn in_store(prover: &Prover, oldest: BatchNumber, wait: Wait) -> Option<Arc<Attestation>> {
+    let slicing = prover.newest().ok()?.published().header().slicing;
+    let batch = prover.last_cosigned.before(oldest, wait.wanted, slicing).await?;
+    if_cosigned(prover, prover.past_header(batch).await.ok()?, wait).await
+}
+
+async fn served_pin(prover: &Prover, oldest: BatchNumber, wait: Wait) -> Option<Arc<Attestation>> {
+    for signed in prover.past.served.headers_before(oldest) {
+        if let Some(attestation) = if_cosigned(prover, signed, wait).await {
+            return Some(attestation);
+        }
+    }
+    None
+}
+
+async fn if_cosigned(prover: &Prover, past: SignedHeader, wait: Wait) -> Option<Arc<Attestation>> {
+    attest(prover, past, Age::Past, wait, None).await.ok().filter(|it| it.meets(wait.wanted))
+}
+
+/// The oldest of the latest roots, if earlier ones have left them.
+fn oldest_after_others(prover: &Prover) -> Option<BatchNumber> {
+    let oldest = *prover.reader.window()?.start();
+    (oldest > BatchNumber::GENESIS && prover.reader.holds_full_window()).then_some(oldest)
+}
+
+fn batch_of(attestation: &Attestation) -> BatchNumber {
+    attestation.attested.header.header.batch
 }

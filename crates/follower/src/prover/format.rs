@@ -7,6 +7,16 @@ use rootbook_rpc::{Refusal, Request, Response, reply};
 use crate::prover::attestations::Attestation;
 use crate::prover::gate::OwnedPass;
 
+/// What an answer under the newest cosigned root says besides.
+#[derive(Clone, Copy)]
+pub struct Lag {
+    /// How many later batches this server has. If there are any, the answer is stale.
+    pub behind: u64,
+    /// Whether no later root existed when the request came. A busy ledger often makes one during the
+    /// wait for cosignatures, which need not alarm the user.
+    pub was_newest: bool,
+}
+
 #[derive(Clone, Copy)]
 pub enum Format {
     Binary,
@@ -64,13 +74,13 @@ impl Format {
         }
     }
 
-    /// Adds to a [joined](Self::join) answer how many batches it is `behind`.
-    pub fn with_lag(self, mut joined: Vec<u8>, behind: u64) -> Vec<u8> {
+    /// Adds to a [joined](Self::join) answer how far it is behind.
+    pub fn with_lag(self, mut joined: Vec<u8>, Lag { behind, was_newest }: Lag) -> Vec<u8> {
         match self {
             Self::Binary => joined.extend(behind.to_be_bytes()),
             Self::Json => {
                 joined.pop();
-                joined.extend(format!(r#","behind":{behind}}}"#).bytes());
+                joined.extend(format!(r#","behind":{behind},"was_newest":{was_newest}}}"#).bytes());
             }
         }
         joined

@@ -29,6 +29,7 @@ mod freshness;
 mod gate;
 mod handovers;
 mod held;
+mod last_cosigned;
 mod level;
 mod link_ages;
 mod lister;

@@ -21,6 +21,7 @@ pub async fn answer(
     let wait = Wait::of(request, Wanted::ByTrustFile, WAIT_MS)?;
     let moment = match place(prover, parse(time_ms, "the time")?).await? {
         Place::UpTo(next) => {
+            prover.note_answered(next.header.batch);
             let is_recent = prover.reader.pin(next.header.batch).is_ok();
             let age = if is_recent { Age::Recent } else { Age::Past };
             Moment::Settled {
@@ -45,6 +46,7 @@ pub async fn place(prover: &Prover, time_ms: u64) -> Result<Place, Refusal> {
         }
         (_, [later, ..]) => prover.past.place(time_ms, *later).await,
         ([.., newest], []) if is_fresh => {
+            prover.note_answered(newest.header.batch);
             Ok(Place::Nowhere(Moment::Unsettled { newest: newest.header.into() }))
         }
         // Another server may well have a later batch.

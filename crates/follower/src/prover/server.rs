@@ -19,6 +19,7 @@ use crate::prover::attestations::Attestations;
 use crate::prover::freshness::{ALLOWED_LAG, Freshness, FreshnessChecker};
 use crate::prover::gate::Gate;
 use crate::prover::handovers::Handovers;
+use crate::prover::last_cosigned::LastCosigned;
 use crate::prover::lister::Lister;
 use crate::prover::live_totals::LiveTotals;
 use crate::prover::meters::Meters;
@@ -52,6 +53,7 @@ pub struct Prover {
     pub cosignature_store: CosignatureStore,
     pub attestations: Attestations,
     pub handovers: Handovers,
+    pub last_cosigned: LastCosigned,
     pub freshness_checker: FreshnessChecker,
     pub holders: Holders,
     pub past: Arc<Past>,
@@ -115,6 +117,7 @@ impl Prover {
             cosignature_store,
             handovers: Handovers::default(),
             freshness_checker: FreshnessChecker::new(settings.rounds, exposure),
+            last_cosigned: LastCosigned::new(host, transport.clone(), trust.clone()),
             holders: Holders::new(transport.clone(), settings.routing),
             reach: Reach::default(),
             past,

@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rootbook_admin::Cluster;
 use rootbook_protocol::{
-    BatchId, BatchNumber, Cosignature, Encoded, Form, SignedHeader, SigningKey, Trust,
+    BatchId, BatchNumber, Cosignature, Encoded, Form, ProofRequest, SignedHeader, SigningKey, Tag,
+    Trust,
 };
 use rustix::process::Signal;
 
@@ -37,6 +38,30 @@ fn an_auditor_that_is_replaced_under_load_ends_at_a_batch_that_it_has_cosigned()
     let last = trust.auditors[0].last_batch.unwrap();
     assert_eq!(trust.first_batch_of(key), last + 1);
     shell.run(&format!("prove -c c 1001 BTC --batch {last}")).succeeds();
+}
+
+/// Once the last cosigned batch had left the latest roots, users got no balance at all.
+#[test]
+fn while_one_is_away_users_get_the_last_batch_that_it_cosigned_even_from_a_new_server() {
+    let shell = Shell::with_cluster(SMALL);
+    let [_ledger, _relay, prover, auditor] = ["ledger-1", "relay-1", "prover-1", "auditor-1"]
+        .map(|node| shell.start(&format!("node c/{node}")));
+    shell.submit(BatchId(1), "1001,BTC,1").json(0);
+    await_receipt(&shell, "--batch 1");
+    auditor.stop(Signal::KILL);
+    drop(prover);
+    std::fs::remove_dir_all(shell.path("c/prover-1/data/board")).unwrap();
+    stream(&shell, 2..=140);
+    let _prover = shell.start("node c/prover-1");
+    shell.wait_for_node("prover-1", "ready", Some(BatchNumber(140)));
+    let mut cluster = Cluster::open(&shell.path("c")).unwrap().proof_servers().unwrap();
+    let (_, server) = cluster.remove(0);
+    let request = ProofRequest { batch: None, tags: vec![Tag([1; 32])] };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("it goes back to that batch", || {
+        let found = runtime.block_on(server.fetch_cosigned(&request, None));
+        found.is_ok_and(|it| (it.checked.answer.batch.0, it.behind) == (1, 139))
+    });
 }
 
 /// Makes the folder `name`, and gives a way to enrol it that also hands it its files.

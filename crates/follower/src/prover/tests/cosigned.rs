@@ -35,6 +35,50 @@ async fn the_newest_cosigned_root_says_how_far_behind_it_is() {
     assert_eq!(both.bytes(0).await.unwrap_err().status().unwrap(), 400);
 }
 
+/// It once went by the ordinary rule, which allows two batches, and counted none after a wait.
+#[tokio::test]
+async fn it_is_stale_whenever_a_later_root_exists() {
+    let mut ledger = Ledger::start().await;
+    ledger.cosign(0).await;
+    let settings = Settings { root_waits_at_once: 1, ..patient() };
+    let Running { raw, server, .. } = Running::start(&ledger, settings).await;
+    server.root(Some(BatchNumber(0)), 1, PATIENCE).await.unwrap();
+    ledger.switches.seals_ahead.store(1, SeqCst);
+    let answer = cosigned(&raw, "").await;
+    assert_eq!((place(&answer), &answer["was_newest"]), (json!([0, 0, true]), &json!(false)));
+
+    ledger.switches.seals_ahead.store(0, SeqCst);
+    ledger.publish(1).await;
+    // Once one of them has found no room to wait, the other is waiting.
+    let asking = (0..2).map(|_| cosigned(&raw, "catch_up=true&wait_ms=10000"));
+    eventually(async || server.root(Some(BatchNumber(1)), 0, Duration::ZERO).await.ok()).await;
+    let mut answers = futures::stream::FuturesUnordered::from_iter(asking);
+    futures::StreamExt::next(&mut answers).await;
+    ledger.publish(3).await;
+    eventually(async || server.fetch(&request(Some(BatchNumber(4)), [1])).await.ok()).await;
+    ledger.cosign(1).await;
+    let answer = futures::StreamExt::next(&mut answers).await.unwrap();
+    assert_eq!((place(&answer), &answer["was_newest"]), (json!([1, 3, true]), &json!(true)));
+}
+
+/// Once that root had left the latest, there was no balance to be had, or only an old pin's.
+#[tokio::test]
+async fn the_newest_cosigned_root_is_given_however_long_the_auditors_are_away() {
+    let mut ledger = Ledger::start().await;
+    ledger.publish(130).await;
+    let header = &ledger.headers[7];
+    let last = Cosignature::new(header, Form::Open, slicing().all(), BatchNumber(0), &key(100));
+    ledger.history.unfounded(slicing()).put_cosignatures(&[last]).await.unwrap();
+    *ledger.switches.uncosigned.lock() = vec![2, 4, 8, 30];
+    let Running { raw, server, .. } = Running::start(&ledger, patient()).await;
+    for query in ["", "cosigners=1", "wait_ms=600"] {
+        assert_eq!(place(&cosigned(&raw, query).await), json!([7, 123, true]), "{query}");
+    }
+    let found = server.fetch_cosigned(&request(None, 0..4), None).await.unwrap();
+    check(&ledger, &found.checked.answer, 0..4);
+    ledger.trust.borrow().check(&found.checked.attested).unwrap();
+}
+
 #[tokio::test]
 async fn it_waits_for_the_newest_root_unless_there_is_no_room_to_wait() {
     let mut ledger = Ledger::start().await;

@@ -26,7 +26,7 @@ async fn a_halted_server_proves_its_last_sound_root_as_stale_and_stays_halted() 
         check(&ledger, &answer, 0..4);
     }
     let forged = running.server.fetch(&request(Some(BatchNumber(4)), [1])).await;
-    assert!(matches!(forged, Err(FetchError::NotYet(_))));
+    assert!(matches!(forged, Err(FetchError::Unavailable(it)) if it.contains("not here yet")));
     assert!(running.server.ready().await.unwrap_err().to_string().contains("halted"));
     running.stop().await;
 
@@ -43,6 +43,6 @@ async fn a_halted_server_proves_its_last_sound_root_as_stale_and_stays_halted() 
         ledger.headers[3]
     );
     let forged = server.fetch(&request(Some(BatchNumber(4)), [1])).await;
-    assert!(matches!(forged, Err(FetchError::NotYet(_))));
+    assert!(matches!(forged, Err(FetchError::Unavailable(it)) if it.contains("not here yet")));
     assert!(server.ready().await.unwrap_err().to_string().contains("halted"));
 }

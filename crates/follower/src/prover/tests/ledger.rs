@@ -99,6 +99,8 @@ pub struct Switches {
     pub has_no_pieces: AtomicBool,
     pub has_no_handovers: AtomicBool,
     pub days_slow: AtomicU64,
+    /// The first and last batch of each of the auditor's gaps.
+    pub uncosigned: Mutex<Vec<u64>>,
     pub clock: Arc<SetClock>,
     /// No stream of deltas begins before this batch.
     pub streams_from: AtomicU64,
@@ -166,6 +168,8 @@ impl Ledger {
             let is_too_old = from.is_some_and(|from| from < watched.streams_from.load(SeqCst));
             let mut anchor_is_slow = watched.anchor_is_slow.subscribe();
             let days_slow = watched.days_slow.load(SeqCst);
+            let gaps =
+                Vec::from_iter(watched.uncosigned.lock().iter().flat_map(|it| it.to_be_bytes()));
             let now_ms = watched.clock.unix_ms();
             async move {
                 match request.uri().path() {
@@ -192,6 +196,7 @@ impl Ledger {
                         let mandate = Mandate::new(LEDGER, key(PROVER_KEY).public(), seal, &key(0));
                         Ok(reply::bytes(mandate.encode()))
                     }
+                    path if path.starts_with("/v1/uncosigned/") => Ok(reply::bytes(gaps)),
                     "/v1/clock" if !is_down => Ok(reply::json(&now_ms)),
                     "/v1/link-keys" if !is_down => {
                         let today = SystemClock.unix_ms() / Token::DAY_MS - days_slow;

@@ -321,6 +321,25 @@ async fn a_server_that_is_behind_or_cut_off_says_stale_and_still_proves() {
     }
 }
 
+/// A balancer turns to another server only after a 503.
+#[tokio::test]
+async fn a_stale_server_calls_nothing_still_to_come() {
+    let ledger = Ledger::start().await;
+    let Running { raw, .. } =
+        Running::start(&ledger, Settings { rounds: giving_up_after(100), ..patient() }).await;
+    ledger.switches.seals_ahead.store(50, SeqCst);
+    let saved = request(Some(BatchNumber(50)), [1]);
+    for (call, status) in [
+        (raw.post_json("/v1/checks", &saved), 503),
+        (raw.post_json("/v1/proofs", &saved), 503),
+        (raw.get("/v1/roots/50"), 503),
+        (raw.get("/v1/assets/2"), 503),
+        (raw.get("/v1/nothing"), 404),
+    ] {
+        assert_eq!(call.timeout(PATIENCE).send_unchecked().await.unwrap().status(), status);
+    }
+}
+
 #[tokio::test]
 async fn after_a_restart_the_first_answer_is_at_the_head() {
     let (mut ledger, disk) = (Ledger::start().await, MemoryDisk::new());

@@ -186,7 +186,7 @@ async fn the_batch_that_it_halted_on_is_served_neither_from_the_store_nor_as_a_h
     }
     assert_eq!(held(&running).await, [2]);
     assert_eq!(statuses(&running, 2).await, [200; 2]);
-    assert_eq!(statuses(&running, 111).await, [404; 2]);
+    assert_eq!(statuses(&running, 111).await, [503; 2]);
     assert_eq!(newest.handovers, []);
 }
 

@@ -251,6 +251,30 @@ async fn no_fresh_answer_is_older_than_an_earlier_answer_at_a_named_batch() {
 }
 
 #[tokio::test]
+async fn no_fresh_answer_is_older_than_an_earlier_answer_at_the_newest_cosigned_root() {
+    let mut ledger = Ledger::start().await;
+    let Running { server, transport, .. } = start(&ledger, 1, patient()).await;
+    let _twin = start(&ledger, 3, patient()).await;
+    stuck_holder(&ledger).await;
+    let mut members = transport.roster().members().to_vec();
+    members.pop();
+    transport.set_roster(Roster::new(members).unwrap());
+    ledger.publish(2).await;
+    // No other call may show a later batch than 0 meanwhile.
+    let peer = ranged(&ledger, "ledger-1").peer("prover-1");
+    let status = async || peer.get("/v1/status").json::<NodeStatus>().await.unwrap();
+    eventually(async || (status().await.batch == Some(BatchNumber(2))).then_some(())).await;
+    ledger.cosign(0).await;
+    server.root(Some(BatchNumber(0)), 1, PATIENCE).await.unwrap();
+    ledger.cosign(1).await;
+    let own = request(None, accounts_in(0));
+    let cosigned = async || server.fetch_cosigned(&own, None).await.unwrap().checked.answer.batch;
+    eventually(async || (cosigned().await == 1).then_some(())).await;
+    let answer = server.fetch(&request(None, accounts_in(1))).await.unwrap();
+    assert_eq!((answer.batch.0, answer.stale), (0, true));
+}
+
+#[tokio::test]
 async fn a_holder_that_lags_does_not_hide_a_twin_that_is_slow() {
     let mut ledger = Ledger::start().await;
     let Running { server, .. } = start(&ledger, 1, patient()).await;

@@ -77,9 +77,11 @@ final class Checker {
   private Check.Verified askUntilCosigned(String server) throws IOException, InterruptedException {
     long began = System.nanoTime();
     Json proven = ask(server, link.batch());
+    // A batch that closed during the wait for cosignatures has nothing that the user could have missed.
+    boolean wasNewest = proven.find("was_newest").map(Json::bool).orElse(false);
     for (Json answer = proven; ; ) {
       try {
-        return verify(answer, proven.get("stale").bool());
+        return verify(answer, proven.get("stale").bool() && !wasNewest);
       } catch (Refused refused) {
         if (!refused.lacksCosigners) {
           throw refused;

@@ -6,11 +6,9 @@ use std::ops::RangeInclusive;
 use futures::future::try_join_all;
 use rootbook_client::trust_files::TrustFiles;
 use rootbook_feed::calls::{Cosigner, uncosigned};
-use rootbook_io::Lane;
+use rootbook_io::{Lane, Workers};
 use rootbook_protocol::{Auditor, BatchNumber, PublicKey, SliceRange, Slicing, Trust};
-use rootbook_rpc::{CallError, Peer};
-
-use crate::auditor::outbox::Outbox;
+use rootbook_rpc::{CallError, Peer, Roster};
 
 /// Oldest first.
 pub type Runs = Vec<RangeInclusive<BatchNumber>>;
@@ -18,18 +16,26 @@ pub type Runs = Vec<RangeInclusive<BatchNumber>>;
 /// A key's slices, and the batches that it has not cosigned.
 type Gaps = BTreeMap<PublicKey, (SliceRange, Runs)>;
 
-impl Outbox {
+/// What a receipt takes: any one of the files must be met for every slice.
+#[derive(Clone)]
+pub struct Demand {
+    pub files: TrustFiles,
+    pub slicing: Slicing,
+}
+
+impl Demand {
     /// Those of `runs` that may lack one. A key that cosigns in another form or range than the trust file
     /// and the roster say counts for nothing, which at worst costs a replay.
-    pub async fn without_receipts(
-        &self,
-        feed_server: &Peer,
-        slicing: Slicing,
+    pub async fn unmet(
+        self,
         runs: Runs,
+        feed_server: &Peer,
+        roster: &Roster,
+        workers: &(dyn Workers + 'static),
     ) -> Result<Runs, CallError> {
+        let Self { files, slicing } = self;
         let Some((first, last)) = runs.first().zip(runs.last()) else { return Ok(runs) };
         let (from, to) = (*first.start(), *last.end());
-        let (trust, roster) = (self.trust.borrow().clone(), self.transport.roster());
         let ask = async |&Auditor { key, form, .. }: &Auditor| {
             let slices = roster.admit(&key.0).and_then(|it| it.slices()).unwrap_or(slicing.all());
             let cosigner = Cosigner { auditor: key, form, slices };
@@ -43,14 +49,13 @@ impl Outbox {
             }
             Ok::<_, CallError>((key, (slices, gaps)))
         };
-        let gaps = Gaps::from_iter(try_join_all(trust.auditors.iter().map(ask)).await?);
-        let work = move || unmet(&trust, slicing, &gaps, &runs);
-        Ok(self.host.workers.run(Lane::Background, work).await)
+        let gaps = Gaps::from_iter(try_join_all(files.newest.auditors.iter().map(ask)).await?);
+        let work = move || unmet(&files, slicing, &gaps, &runs);
+        Ok(workers.run(Lane::Background, work).await)
     }
 }
 
-fn unmet(trust: &Trust, slicing: Slicing, gaps: &Gaps, runs: &Runs) -> Runs {
-    let files = TrustFiles::of_member(trust.clone(), Vec::new());
+fn unmet(files: &TrustFiles, slicing: Slicing, gaps: &Gaps, runs: &Runs) -> Runs {
     let has_receipt = |batch: BatchNumber| {
         let cosigned = |it: &Auditor| {
             let (slices, gaps) = gaps.get(&it.key)?;
@@ -67,7 +72,7 @@ fn unmet(trust: &Trust, slicing: Slicing, gaps: &Gaps, runs: &Runs) -> Runs {
     };
 
     // The answer changes only where a gap or a key's term begins or has ended.
-    let terms = trust.auditors.iter().flat_map(|it| {
+    let terms = files.newest.auditors.iter().flat_map(|it| {
         let first = it.first_batch().unwrap_or(BatchNumber::GENESIS);
         let own = first..=it.last_batch.unwrap_or(BatchNumber::MAX);
         it.earlier_terms().map(|term| term.first..=term.last).chain([own])
@@ -106,6 +111,7 @@ mod tests {
         }))
         .unwrap();
         trust.auditors[0].last_batch = Some(BatchNumber(20));
+        let trust = TrustFiles::of_member(trust, Vec::new());
         let slicing = Slicing::new(1).unwrap();
         let runs = |all: &[(u64, u64)]| {
             Runs::from_iter(all.iter().map(|&(first, last)| BatchNumber(first)..=BatchNumber(last)))
