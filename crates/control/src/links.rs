@@ -4,12 +4,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use rootbook_admin::store::RecordFiler;
+use rootbook_io::Retry;
 use rootbook_protocol::Token;
-use rootbook_rpc::{Peer, Role, StatusCode, ledger_time};
+use rootbook_rpc::{LinkTerms, Peer, Role, ledger_time};
+use tokio::time::{sleep, timeout};
 
 use crate::Control;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+const STORING_PATIENCE: Duration = Duration::from_secs(15);
+const STORING_PAUSE: Duration = Duration::from_millis(500);
 const SHORTEST_MS: u64 = 1000;
 
 impl Control {
@@ -56,13 +61,48 @@ impl Control {
         self.enact(draft).await
     }
 
+    /// The proof servers that may yet honour links for longer than the newest record says, if that has
+    /// shortened their time. Where links lasted for ever, no wait would help.
+    pub async fn provers_to_outwait(&self) -> Result<Vec<String>> {
+        let last_ms = |number| self.records().get(number)?.record().links_last_ms;
+        let newest = self.records().due()?.saturating_sub(1);
+        let times = last_ms(newest).zip(newest.checked_sub(1).and_then(last_ms));
+        if times.is_none_or(|(now, before)| now >= before) {
+            return Ok(Vec::new());
+        }
+        let name_if_lacking = async |server: &Peer| {
+            let held = server.records_from(newest, ANSWER_PATIENCE).await.unwrap_or_default();
+            held.is_empty().then(|| server.name().to_owned())
+        };
+        let provers = self.transport()?.peers(Role::Prover);
+        Ok(join_all(provers.iter().map(name_if_lacking)).await.into_iter().flatten().collect())
+    }
+
+    /// Returns once no proof server, however it is cut off, honours an ended link from before this call.
+    pub async fn outwait_link_leases(&self) -> Result<()> {
+        // First, or the store would go on renewing a lease on the old time.
+        let file = async || {
+            let store = self.history()?.unfounded(self.slicing()?);
+            timeout(STORING_PATIENCE, RecordFiler::default().file(&store, &self.records())).await?
+        };
+        let mut retry = Retry::every(STORING_PAUSE).within(STORING_PATIENCE);
+        while let Err(cause) = file().await {
+            ensure!(
+                retry.again().await,
+                "the change is made, but the store lacks it ({cause:#}). A proof server that reaches \
+                 only the store may honour ended links: stop it, or run this again"
+            );
+        }
+        sleep(LinkTerms::LEASE.max(LinkTerms::UNLEASED_LIFE)).await;
+        Ok(())
+    }
+
     /// A proof server of an earlier release would go on honouring every link.
     async fn require_servers_that_take_records(&self) -> Result<()> {
         let transport = self.transport()?;
         let servers = [Role::Ledger, Role::Prover].map(|role| transport.peers(role)).concat();
         let name_if_old = async |server: &Peer| {
-            let refusal = server.records_from(u64::MAX, ANSWER_PATIENCE).await.err()?;
-            (refusal.status() == Some(StatusCode::NOT_FOUND)).then(|| server.name().to_owned())
+            server.follows_no_records(ANSWER_PATIENCE).await.then(|| server.name().to_owned())
         };
         let old = join_all(servers.iter().map(name_if_old)).await;
         let old = Vec::from_iter(old.into_iter().flatten());

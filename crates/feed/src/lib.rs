@@ -53,7 +53,7 @@ pub use settings::{
 };
 pub use short::{Inserts, ShortSlice, shorten};
 pub use standby::Standby;
-pub use stored_records::{SHUT_OUT_MARK, stored_records, stored_shut_outs};
+pub use stored_records::{SHUT_OUT_MARK, all_stored_records, stored_records, stored_shut_outs};
 
 /// The trust file as it is now. For one that never changes, `watch::channel(trust).1` will do.
 pub type LiveTrust = watch::Receiver<Arc<Trust>>;

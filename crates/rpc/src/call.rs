@@ -312,6 +312,12 @@ impl Peer {
         self.records_at(&path, MAX_RECORDS_BYTES, patience).await
     }
 
+    /// Whether it says so, as a release from before there were any does.
+    pub async fn follows_no_records(&self, patience: Duration) -> bool {
+        let answer = self.records_from(u64::MAX, patience).await;
+        answer.is_err_and(|refusal| refusal.status() == Some(StatusCode::NOT_FOUND))
+    }
+
     /// Those that the anchor has yet to order. They are checked as little.
     pub async fn shut_outs(&self, patience: Duration) -> Result<Vec<SignedRecord>, CallError> {
         self.records_at(Route::ShutOuts.path(), JSON_LIMIT_BYTES, patience).await

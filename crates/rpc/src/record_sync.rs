@@ -3,6 +3,7 @@
 //! Nothing is judged here. Whoever keeps the member's folder checks and saves them.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -49,6 +50,13 @@ pub struct LinkTerms {
     pub last_ms: u64,
     /// Those that were issued up to this time stay ended.
     pub ended_ms: u64,
+}
+
+impl LinkTerms {
+    /// How long a proof server goes by them after it has heard that there are no later ones.
+    pub const LEASE: Duration = Duration::from_secs(30);
+    /// After that it honours only links that are younger than this, which are right under any terms.
+    pub const UNLEASED_LIFE: Duration = Duration::from_secs(60);
 }
 
 #[derive(Default)]

@@ -195,8 +195,26 @@ where
                 let status = (self.handler)(caller.clone(), request).await?;
                 Ok(self.transport.record_sync().with_refusal(status))
             }
+            Route::Head | Route::Stream if caller.role == Role::Prover => {
+                Box::pin(self.require_to_know_of_links(caller)).await?;
+                (self.handler)(caller.clone(), request).await
+            }
             _ => (self.handler)(caller.clone(), request).await,
         }
+    }
+
+    /// A proof server that follows no records would show new balances to links that have ended. With
+    /// no head it never opens its users' port.
+    async fn require_to_know_of_links(&self, prover: &Caller) -> Result<(), Refusal> {
+        const PATIENCE: Duration = Duration::from_millis(500);
+        if self.transport.record_sync().link_terms().is_some()
+            && self.transport.peer(&prover.name).follows_no_records(PATIENCE).await
+        {
+            return Err(Refusal::unavailable(
+                "links expire here, and this proof server's release knows nothing of that: upgrade it",
+            ));
+        }
+        Ok(())
     }
 
     async fn answer_about_keys(&self, route: Route, request: Request) -> Result<Response, Refusal> {

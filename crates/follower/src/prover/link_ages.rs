@@ -59,8 +59,8 @@ impl LinkAges {
         Self { clock: host.clock.clone(), known: SetOnce::new() }
     }
 
-    /// It judges no link before its first look at the clocks, which this waits for.
-    pub async fn require_current(&self, issued_ms: u64, terms: LinkTerms) -> Result<(), Refusal> {
+    /// The age of a link that is current. It waits for the first look at the clocks.
+    pub async fn of_current(&self, issued_ms: u64, terms: LinkTerms) -> Result<Duration, Refusal> {
         let shared = self.known.wait().await;
         let known = shared.read();
         let own_ms = self.clock.unix_ms();
@@ -86,7 +86,7 @@ impl LinkAges {
         } else if has_expired_by(latest) || issued_ms <= known.doubted_ms {
             Err(unsure())
         } else if issued_ms <= latest.saturating_add(MOST_AHEAD_MS) {
-            Ok(())
+            Ok(Duration::from_millis(latest.saturating_sub(issued_ms)))
         } else if do_agree {
             Err(Refusal::unauthorized(format!(
                 "this link is dated in the future, so it is damaged or one of the exchange's clocks \

@@ -32,6 +32,7 @@ mod held;
 mod last_cosigned;
 mod level;
 mod link_ages;
+mod link_lease;
 mod lister;
 mod live_totals;
 mod members;
@@ -159,8 +160,7 @@ pub async fn run(
         let pins = past::tend_served(&host, prover.past.clone(), settings.served);
         let link_keys = prover.tokens.keep_keys(&host);
         let link_ages = prover.tokens.ages.keep(&host, &transport, &prover.reader);
-        let links =
-            prover.tokens.follow_stored_setting(|| prover.store(), &prover.freshness_checker);
+        let links = prover.tokens.lease.keep(|| prover.store(), &prover.freshness_checker);
         tokio::join!(catching_up, handovers, confirming, totals, pins, link_keys, link_ages, links)
     };
     let answer_user = {

@@ -169,7 +169,7 @@ impl Prover {
             () = self.reach_head(feed) => {}
             () = halted => {}
         }
-        self.tokens.take_later_records(self.store()).await;
+        self.tokens.lease.take_later_records(self.store()).await;
         // If its source is behind, it may have given a later batch before it restarted.
         let accepted = self.progress.borrow().accepted.map(|signed| signed.header.batch);
         let held = self.reader.window().map(|held| *held.end());

@@ -9,30 +9,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use rootbook_client::folder::membership::fetch_records;
-use rootbook_feed::stored_records;
 use rootbook_io::{Clock, Host, Retry};
 use rootbook_protocol::{DayKey, Tag, Token, TokenAnswer, TokenRequest};
 use rootbook_rpc::{Call, CallError, LinkTerms, Peer, Refusal, Request, Response, Role, Route};
-use rootbook_rpc::{SignedRecord, StatusCode, Transport, declared_bytes, read_json, reply};
-use rootbook_store::HistoryStore;
+use rootbook_rpc::{StatusCode, Transport, declared_bytes, read_json, reply};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::prover::checked_file;
-use crate::prover::freshness::FreshnessChecker;
 use crate::prover::gate::Gate;
 use crate::prover::link_ages::{GET_ANOTHER, LEDGER_PATIENCE, LinkAges};
+use crate::prover::link_lease::LinkLease;
 
 const KEYS_FILE: &str = "link-keys";
 const RENEW_EVERY: Duration = Duration::from_secs(3600);
 /// The first requests after links begin to expire wait so long for the keys.
 const KEYS_WAIT: Duration = Duration::from_secs(1);
-const STORE_PATIENCE: Duration = Duration::from_secs(2);
-const LOOK_IN_STORE_EVERY: Duration = Duration::from_secs(10);
 
 /// A question to a ledger node holds up this server's next for so long, so that no crowd takes the
 /// processors that roots need.
@@ -47,6 +40,7 @@ type Keys = BTreeMap<u64, DayKey>;
 
 pub struct Tokens {
     pub ages: LinkAges,
+    pub lease: LinkLease,
     transport: Transport,
     clock: Arc<dyn Clock>,
     keys: watch::Sender<Keys>,
@@ -62,6 +56,7 @@ impl Tokens {
     pub fn new(host: &Host, transport: Transport) -> Self {
         Self {
             ages: LinkAges::new(host),
+            lease: LinkLease::new(transport.clone()),
             transport,
             clock: host.clock.clone(),
             keys: watch::Sender::default(),
@@ -123,7 +118,7 @@ impl Tokens {
     async fn key_if_current(&self, token: &Token, terms: LinkTerms) -> Result<DayKey, Refusal> {
         let held = || self.keys.borrow().get(&token.day()).copied();
         let key = async {
-            self.ages.require_current(token.issued_ms(), terms).await?;
+            self.lease.require_for(self.ages.of_current(token.issued_ms(), terms).await?)?;
             if held().is_none() {
                 drop(self.keys.subscribe().wait_for(|keys| keys.contains_key(&token.day())).await);
             }
@@ -136,7 +131,8 @@ impl Tokens {
 
     /// For the server's status.
     pub fn trouble(&self) -> Option<String> {
-        self.transport.record_sync().link_terms().and_then(|_| self.ages.trouble())
+        self.transport.record_sync().link_terms()?;
+        self.ages.trouble().or_else(|| self.lease.trouble())
     }
 
     async fn ask<T: DeserializeOwned>(&self, call: impl Fn(&Peer) -> Call) -> Result<T, CallError> {
@@ -152,74 +148,6 @@ impl Tokens {
             self.failures.fetch_max(turn + 1, Relaxed);
         }
         Err(failure)
-    }
-
-    /// Before the first answer. A server that was down when links began to expire would honour old ones.
-    /// Its relay may have been down with it, so it takes most ledger nodes' word, or else all that it can get.
-    pub async fn take_later_records(&self, store: Option<HistoryStore>) {
-        if !self.hear_most_ledger_nodes().await
-            && let Some(store) = store
-        {
-            self.take(self.later_in(&store).await).await;
-        }
-    }
-
-    /// A running server that no member reaches would likewise honour old links. It reads the store only
-    /// if it is cut off, since that costs a request for each record. An idle server holds no round that
-    /// would tell it so, and a round costs a look at the anchor, so it also asks for records.
-    pub async fn follow_stored_setting(
-        &self,
-        store: impl Fn() -> Option<HistoryStore>,
-        rounds: &FreshnessChecker,
-    ) -> Infallible {
-        let sync = self.transport.record_sync();
-        loop {
-            sleep(LOOK_IN_STORE_EVERY).await;
-            let is_cut_off = rounds.is_out_of_touch() || !self.hear_most_ledger_nodes().await;
-            let Some(store) = store().filter(|_| is_cut_off) else { continue };
-            let later = self.later_in(&store).await;
-            // Any other change can wait for a member. One of a restore would shut this witness out.
-            let last_ms = sync.link_terms().map(|terms| terms.last_ms);
-            if later.iter().any(|it| it.record().links_last_ms != last_ms) {
-                self.take(later).await;
-            }
-        }
-    }
-
-    /// Takes the later records of each ledger node and relay that answers. False if most ledger nodes do not.
-    async fn hear_most_ledger_nodes(&self) -> bool {
-        let sync = self.transport.record_sync();
-        let roster = self.transport.roster();
-        let mut lacking = roster.with_role(Role::Ledger).count() / 2 + 1;
-        let mut answers = FuturesUnordered::new();
-        for role in [Role::Ledger, Role::Relay] {
-            for server in self.transport.peers(role) {
-                answers.push(async move {
-                    (role, timeout(LEDGER_PATIENCE, fetch_records(&server, sync.due())).await)
-                });
-            }
-        }
-        while let Some((role, answer)) = answers.next().await {
-            let Ok(Ok(later)) = answer else { continue };
-            self.take(later).await;
-            lacking -= usize::from(role == Role::Ledger);
-            if lacking == 0 {
-                return true;
-            }
-        }
-        false
-    }
-
-    /// Empty if the store does not answer.
-    async fn later_in(&self, store: &HistoryStore) -> Vec<SignedRecord> {
-        let later = stored_records(store, self.transport.record_sync().due());
-        timeout(STORE_PATIENCE, later).await.ok().and_then(Result::ok).unwrap_or_default()
-    }
-
-    async fn take(&self, later: Vec<SignedRecord>) {
-        if !later.is_empty() {
-            let _fetched_again_later = self.transport.record_sync().offers.ask(later).await;
-        }
     }
 
     /// A server holds no key until links expire.

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::ClusterFlag;
 use super::past::calendar;
-use crate::output::Output;
+use crate::output::{Output, note};
 
 #[derive(Args)]
 #[command(
@@ -48,6 +48,14 @@ impl Links {
                 self.cluster
                     .change(async |it| it.set_links_last_ms(last_ms, may_revive).await)
                     .await?;
+                let control = self.cluster.control()?;
+                let unreached = control.provers_to_outwait().await?.join(", ");
+                if !unreached.is_empty() {
+                    note(format_args!(
+                        "Waiting a minute, after which {unreached} honours no link that this has ended."
+                    ));
+                    control.outwait_link_leases().await?;
+                }
                 last_ms
             }
             None => self.cluster.control()?.links_last_ms().await?,

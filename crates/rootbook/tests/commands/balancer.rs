@@ -49,6 +49,7 @@ impl Balancer {
     fn status_of(&self, path: &str, fields: &str) -> String {
         let body = format!(r#"{{{fields} "tags": ["{}"]}}"#, "ab".repeat(32));
         let mut stream = TcpStream::connect(("127.0.0.1", self.port)).unwrap();
+        stream.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
         write!(stream, "POST {path} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{body}", body.len())
             .unwrap();
         std::io::read_to_string(stream).unwrap().split(' ').nth(1).unwrap().to_owned()
@@ -137,6 +138,24 @@ fn a_slow_answer_comes_and_a_silent_server_fails_no_check(start: impl Fn(&Shell)
 #[test]
 fn behind_nginx_a_slow_answer_comes_and_a_silent_server_fails_no_check() {
     a_slow_answer_comes_and_a_silent_server_fails_no_check(Balancer::nginx);
+}
+
+/// A request that no server had answered in 2 s could go to the silent one again, for ten minutes.
+#[test]
+fn behind_nginx_no_slow_request_is_left_on_a_silent_server() {
+    let shell = Shell::with_cluster("--ledgers 1 --provers 2 --relays 0 --auditors 0");
+    let nodes = ["ledger-1", "prover-1", "prover-2"].map(|it| shell.start(&format!("node c/{it}")));
+    for name in ["prover-1", "prover-2"] {
+        shell.wait_for_node(name, "ready", Some(BatchNumber::GENESIS));
+    }
+    let nginx = Balancer::nginx(&shell);
+    nodes[1].signal(Signal::STOP);
+    std::thread::scope(|scope| {
+        let slow = || nginx.status_of("/v1/checks?cosigners=1&wait_ms=2500", "");
+        for user in [(); 6].map(|()| scope.spawn(slow)) {
+            assert_eq!(user.join().unwrap(), "200");
+        }
+    });
 }
 
 #[test]

@@ -108,6 +108,7 @@ pub struct Switches {
 
 pub struct Ledger {
     pub network: Arc<FreePorts>,
+    pub transport: Transport,
     pub trust: LiveTrust,
     pub trust_file: watch::Sender<Arc<Trust>>,
     pub switches: Arc<Switches>,
@@ -208,13 +209,15 @@ impl Ledger {
                 }
             }
         };
-        let server = transport(&network, "ledger-1").listen().await.unwrap();
+        let transport = transport(&network, "ledger-1");
+        let server = transport.listen().await.unwrap();
         tokio::spawn(server.serve(handler, stop.clone()));
         let (writer, stopped) = (archive.clone(), stop.clone());
         tokio::spawn(async move { writer.run(stopped).await.unwrap() });
         let (headers, _stop) = (vec![*genesis.header()], stop.drop_guard());
         Self {
             network,
+            transport,
             trust,
             trust_file,
             switches,

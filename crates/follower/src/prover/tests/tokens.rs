@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use rootbook_io::{Clock, SystemClock};
-use rootbook_rpc::{ControlRecord, SignedRecord};
+use rootbook_io::{Clock, Network, SystemClock};
+use rootbook_rpc::{ControlRecord, Member, Roster, SignedRecord};
+use rootbook_store::Document;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use super::*;
 
@@ -186,4 +188,53 @@ async fn an_expired_link_stays_so_when_every_clock_goes_back_and_after_a_restart
         assert_eq!(of_age(&running, 61).await, 401);
         running.stop().await;
     }
+}
+
+/// It cannot tell that from a shorter time of which it has not heard.
+#[tokio::test]
+async fn a_server_that_hears_neither_most_ledger_nodes_nor_the_store_honours_only_new_links() {
+    for (has_record, expected) in [(false, 503), (true, 200)] {
+        let ledger = Ledger::start().await;
+        let own = transport(&ledger.network, "prover-1");
+        let mut members = own.roster().members().to_vec();
+        let (name, address) = ("ledger-2".into(), Some("ledger-2:1".into()));
+        members.push(Member { name, address, key: [77; 32], ..members[0].clone() });
+        own.set_roster(Roster::new(members).unwrap());
+        expiring(&ledger, &own, Some(HOUR_MS));
+        if has_record {
+            let record = own.record_sync().newest().unwrap().encode().into();
+            let store = ledger.history.unfounded(slicing());
+            store.put_document(Document::Control, BatchNumber::GENESIS, record).await.unwrap();
+        }
+        let settings = Settings { rounds: giving_up_after(100), ..patient() };
+        let running = Running::spawn_as(&ledger, own, MemoryDisk::new(), settings);
+        eventually(async || running.server.ready().await.ok()).await;
+        eventually(async || (of_age(&running, 0).await == 200).then_some(())).await;
+        eventually(async || (of_age(&running, 2).await == expected).then_some(())).await;
+        assert_eq!(of_age(&running, 61).await, 401);
+    }
+}
+
+/// One that was down during `links --last` came back, and showed new balances to any link.
+#[tokio::test]
+async fn where_links_expire_a_proof_server_that_follows_no_records_is_not_fed() {
+    let ledger = Ledger::start().await;
+    let feed_server = transport(&ledger.network, "prover-2").peer("ledger-1");
+    let head = async || feed_server.get("/v1/head").send_unchecked().await.unwrap().status();
+    // In place of its members' port, one that knows no route.
+    let port = ledger.network.listen("prover-2:1").await.unwrap();
+    tokio::spawn(async move {
+        loop {
+            let mut stream = BufReader::new(port.accept().await.unwrap());
+            let mut line = String::new();
+            while stream.read_line(&mut line).await.unwrap() > 0 && !line.ends_with("\r\n\r\n") {}
+            let answer = "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+            stream.write_all(answer.as_bytes()).await.unwrap();
+        }
+    });
+    assert_eq!(head().await, 200);
+    expiring(&ledger, &ledger.transport, Some(HOUR_MS));
+    eventually(async || (head().await == 503).then_some(())).await;
+    let running = Running::start(&ledger, patient()).await;
+    running.server.fetch(&request(None, [1])).await.unwrap();
 }
