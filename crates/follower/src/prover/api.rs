@@ -97,6 +97,7 @@ async fn readiness(prover: &Prover) -> Result<(), Refusal> {
         return Err(Refusal::stopping());
     }
     prover.readiness()?;
+    prover.tokens.require_keys()?;
     prover.require_every_range().await
 }
 

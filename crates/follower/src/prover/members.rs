@@ -17,6 +17,7 @@ pub async fn handle(
     let uri = request.uri().clone();
     match Route::find(request.method(), uri.path())? {
         (Route::Status, _) => Ok(reply::json(&prover.status(transport.name()).await)),
+        (Route::LinkKeys, _) => Ok(prover.tokens.keys()),
         (Route::Shares, _) => serve_shares(prover, request),
         (Route::Totals, _) => totals(&prover, query(&uri, "from")?).await,
         (Route::Pins, _) => Ok(reply::json(&prover.past.snapshots().await?)),

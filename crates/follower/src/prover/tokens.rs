@@ -1,6 +1,7 @@
 //! Where links expire, a user's tags are answered only with a token that covers them.
 //!
 //! The keys that check tokens come from the ledger nodes, and are kept for a start while those are down.
+//! A server that has none then asks the other proof servers.
 //! They open no token, so this server still learns no account. `journal/expiring-links.md` has the design.
 
 use std::collections::BTreeMap;
@@ -124,9 +125,7 @@ impl Tokens {
             }
             Ok::<_, Refusal>(held())
         };
-        Box::pin(timeout(KEYS_WAIT, key)).await.unwrap_or(Ok(None))?.ok_or_else(|| {
-            Refusal::unavailable("no ledger node has given this server the key to check that link")
-        })
+        Box::pin(timeout(KEYS_WAIT, key)).await.unwrap_or(Ok(None))?.ok_or_else(no_key)
     }
 
     /// For the server's status.
@@ -150,14 +149,42 @@ impl Tokens {
         Err(failure)
     }
 
+    /// For the other proof servers.
+    pub fn keys(&self) -> Response {
+        reply::json(&*self.keys.borrow())
+    }
+
+    /// Whether a balancer should send users here.
+    pub fn require_keys(&self) -> Result<(), Refusal> {
+        let do_expire = self.transport.record_sync().link_terms().is_some();
+        if do_expire && self.keys.borrow().is_empty() { Err(no_key()) } else { Ok(()) }
+    }
+
+    /// They are not saved, and a ledger node's replace them.
+    async fn borrow_keys(&self) {
+        let today = self.clock.unix_ms() / Token::DAY_MS;
+        let others = self.transport.peers(Role::Prover).into_iter();
+        for other in others.filter(|other| other.name() != self.transport.name()) {
+            if self.keys.borrow().contains_key(&today) {
+                return;
+            }
+            let call = other.get(Route::LinkKeys.path()).timeout(LEDGER_PATIENCE);
+            let mut theirs: Keys = call.json().await.unwrap_or_default();
+            theirs.extend(self.keys.borrow().clone());
+            self.keys.send_replace(theirs);
+        }
+    }
+
     /// A server holds no key until links expire.
     pub async fn keep_keys(&self, host: &Host) -> Infallible {
         self.transport.record_sync().until_links_expire().await;
         // A damaged key would have every link of its day called false.
-        self.keys.send_replace(checked_file::read(host, KEYS_FILE).await.unwrap_or_default());
+        let mut saved: Keys = checked_file::read(host, KEYS_FILE).await.unwrap_or_default();
+        self.keys.send_replace(saved.clone());
         let mut retry = Retry::doubling(Duration::from_millis(100), Duration::from_secs(2));
         loop {
             let Ok(given) = self.ask::<Keys>(|node| node.get(Route::LinkKeys.path())).await else {
+                self.borrow_keys().await;
                 retry.pause().await;
                 continue;
             };
@@ -166,10 +193,12 @@ impl Tokens {
             let mut keys = self.keys.borrow().clone();
             keys.retain(|day, _| day + Token::LONGEST_DAYS >= today);
             keys.extend(given);
-            if self.keys.send_replace(keys.clone()) != keys
-                && let Err(error) = checked_file::write(host, KEYS_FILE, &keys).await
-            {
-                tracing::warn!(%error, "cannot save the keys that check links");
+            self.keys.send_replace(keys.clone());
+            if saved != keys {
+                match checked_file::write(host, KEYS_FILE, &keys).await {
+                    Ok(()) => saved = keys,
+                    Err(error) => tracing::warn!(%error, "cannot save the keys that check links"),
+                }
             }
             if is_current {
                 retry.reset();
@@ -181,6 +210,10 @@ impl Tokens {
             }
         }
     }
+}
+
+fn no_key() -> Refusal {
+    Refusal::unavailable("no ledger node has given this server the key to check that link")
 }
 
 fn not_issued() -> Refusal {

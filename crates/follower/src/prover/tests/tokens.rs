@@ -125,6 +125,21 @@ async fn a_server_that_has_no_key_proves_nothing() {
     let shown = token(1, SystemClock.unix_ms());
     assert_eq!(status(&raw, "/v1/proofs", &[1], Some(shown)).await, 503);
     assert_eq!(status(&raw, "/v1/proofs", &[1], None).await, 401);
+    assert_eq!(raw.get("/readyz").send_unchecked().await.unwrap().status(), 503);
+}
+
+#[tokio::test]
+async fn while_the_ledger_is_down_an_emptied_server_gets_its_keys_from_another() {
+    let ledger = Ledger::start().await;
+    let _first = with_clock(&ledger, &Arc::default(), MemoryDisk::new()).await;
+    ledger.switches.seals_are_down.store(true, SeqCst);
+    let own = transport(&ledger.network, "prover-2");
+    expiring(&ledger, &own, Some(HOUR_MS));
+    let public_address = "localhost:81".into();
+    let settings = Settings { public_address, rounds: giving_up_after(1), ..patient() };
+    let emptied = Running::spawn_as(&ledger, own, MemoryDisk::new(), settings);
+    eventually(async || emptied.server.ready().await.ok()).await;
+    eventually(async || (of_age(&emptied, 0).await == 200).then_some(())).await;
 }
 
 /// Links last an hour, and it has its keys.
