@@ -82,7 +82,7 @@ So `cosigned=true` goes back to the newest cosigned root. It skips its wait once
 
 - **Such an answer is always `stale`,** even one batch back. Otherwise a fresh answer could be older than one that the same server gave before, which is promised never to happen.
 - **The page asks that way at once,** with a wait of 800 ms, since it is the crowd. `prove` and the library keep their 5 s, and then fall back.
-- **Past 100 roots the only fallback is a served pin.** A crowd at a root that needs rebuilding would only be refused.
+- **Past 100 roots the only fallback was a served pin,** since a crowd at a root that needs rebuilding would only be refused. That left a lone user with nothing too, [and has changed](bugs/auditors-outage-loses-the-newest-cosigned-balance.md).
 - Cosignatures are not trimmed, and no parameter asks for that yet.
 
 With the ledger silent, `catch_up=true` waited out a failing round each time. It now waits 20 ms. My first idea was to skip the wait whenever the server is out of touch. But that also covers a server that is only behind, which is worth waiting for. And with no wait at all, the first request after an outage would be stale for no reason.

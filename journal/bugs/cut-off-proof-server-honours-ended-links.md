@@ -12,8 +12,10 @@
 
 **A first fix that fell short** It went only by failed rounds, and an idle server holds none. That one showed an ended link's balance for 9 s from the first request, however late that came. The test missed it because it polled with `prove`. Holding a round every 10 s would have mended it too, but each costs a look at the anchor, which a bucket charges for.
 
-**What is left** A server that reaches neither cannot know. It shows only batches that it had, and `links` names it. A lease would end that, but would also end every proof whenever ledger and store are both away.
+**The lease** Where links expire, a server goes by the setting for 30 s after it has heard most ledger nodes, or has read every record in the store. After that, and at its start, it honours only links under a minute old, and says 503 for the rest. A `links --last` that shortens the time and misses a proof server sees that the store has the record, and then waits a minute. The cost is that older links stop while both the ledger and the store are away.
 
-**Test** `crates/rootbook/tests/commands/links.rs`: `an_idle_proof_server_that_reaches_no_member_learns_of_the_setting_from_the_store`.
+**What is left** Where links lasted for ever, a server that reaches neither cannot know. In one history all the others are down, and a link must work. In the other they are up, and the links were ended. It hears the same in both, and no token dates the request. It shows only batches that it had, and `links` names it.
+
+**Test** `crates/rootbook/tests/commands/links.rs`: `an_idle_proof_server_that_reaches_no_member_learns_of_the_setting_from_the_store`. `crates/follower/src/prover/tests/tokens.rs`: `a_server_that_hears_neither_most_ledger_nodes_nor_the_store_honours_only_new_links`.
 
 **Test of what is left** `testing/known/limits/cut-off-proof-server-honours-ended-links.py`, expected to fail.

@@ -115,6 +115,17 @@ kill("spool");
 exchange.file = "batch.csv";
 await shows("#verdict", "All is well");
 
+// The monitor learns no amounts.
+await page.route("**/status.json", async (route) => {
+  const json = await survey();
+  const rejected = 'id 9 was rejected: limit: the batch adds "..." BTC, and the most is "..."; see `approve`';
+  await route.fulfill({ json: { ...json, nodes: json.nodes.map((node) => ({ ...node, rejected })) } });
+});
+await shows("#verdict", "the batch adds more BTC than its limit; see approve");
+await page.unrouteAll({ behavior: "wait" });
+const columns = await page.locator("th.wide").allTextContents();
+assert.deepEqual(columns, [...new Set(columns)]);
+
 // As if only the leader and one more ledger node were left, and that one were new, or split with a dead worker.
 let hasDeadWorker = false;
 await page.route("**/status.json", async (route) => {

@@ -26,7 +26,8 @@ function bundleScript(): string {
  */
 function tightened(code: string): string {
   return code
-    .replace(/^ *\/\*\*.*\*\/\n/gm, "")
+    .replace(/^ *\/\*(?:(?!\*\/)[^])*\*\/\n/gm, "")
+    .replace(/^ +\/\/ .*\n/gm, "")
     .replaceAll("/* @__PURE__ */ ", "")
     .replace(/^(?: {2})+/gm, (indent) => "\t".repeat(indent.length / 2));
 }

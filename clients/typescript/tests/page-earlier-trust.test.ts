@@ -68,7 +68,7 @@ test("the user's own trust file stands alone, and is blamed if it is of another 
   for (const [trust, file, words] of [
     [earlier(2), statement, /It ends at batch 2/],
     [beforeRise, statement, /Its opening then needs an earlier trust file/],
-    [cluster.trustPath, receipt, /The file of its time is up-to-batch-4.json/],
+    [cluster.trustPath, receipt, /The file of its time is up-to-batch-4.json.*that you saved with it/],
     [earlier(4), receipt, /This receipt is genuine/],
   ] as const) {
     await visit.choose("your own trust file", trust);
@@ -98,7 +98,10 @@ test("a true receipt from before a change of key is not called forged, and the f
   for (const files of [receipt, { ...receipt, ...itsTrust }]) {
     await visit.drop(files);
     assert.equal(await visit.failure(), "retired key");
-    assert.match(await visit.text("#failure"), /change of key.*trust-with-retired-keys.json.*N that is 1 or more/);
+    assert.match(
+      await visit.text("#failure"),
+      /change of key.*saved with it, trust.json or trust-with-retired-keys.json.*N that is 1 or more/,
+    );
     assert.equal(await visit.page.locator("#failure .bad").count(), 0);
   }
   await visit.open(COMMITTED_PAGE);

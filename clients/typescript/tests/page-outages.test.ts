@@ -1,6 +1,8 @@
 // Nodes that really stop. These tests change the cluster, so their order matters.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import type { Row } from "./cluster.js";
 import { browser, cluster, KIM, link, scratch } from "./page-fixture.js";
 import { COMMITTED_PAGE, Visit } from "./visit.js";
 
@@ -57,6 +59,20 @@ test("while auditors are away, the newest cosigned batch is shown as out of date
   assert.match(await visit.text("#summary"), /2 later batches are still waiting/);
   assert.deepEqual((await visit.balances()).at(-1), ["ETH", "4"]);
   assert.equal(cluster.verify(await visit.save("Save receipt", scratch("behind.json"))).batch, cosigned);
+
+  // A saved trust file may go on asking for auditors who have left.
+  const saved = await Visit.begin(t, browser);
+  await saved.open(COMMITTED_PAGE);
+  await saved.choose("your own trust file", cluster.trustPath);
+  await saved.paste(link);
+  assert.match(await saved.text("#summary"), /if it lasts, get the newest trust file/);
+  const receipt = JSON.parse(readFileSync(scratch("behind.json"), "utf8")) as { cosignatures: string[] };
+  await saved.drop({ "a.json": JSON.stringify({ ...receipt, cosignatures: receipt.cosignatures.slice(0, 1) }) });
+  assert.match(await saved.text("#failure"), /newest trust file.*stolen since, get a new receipt/);
+
+  cluster.stream(Array.from({ length: 130 }, (): [string, Row[]] => [new Date().toISOString(), [["kim", "ETH", "7"]]]));
+  assert.match(await visit.press("Check again"), /but may be out of date/);
+  assert.deepEqual((await visit.balances()).at(-1), ["ETH", "4"]);
   for (const name of away) cluster.start(name);
   await cluster.settle(5);
   assert.equal(await visit.press("Check again"), "Your balances are in the books");

@@ -313,4 +313,6 @@ test("statements are called statements, and edited ones false", async (t) => {
     ...[200, 610].map((at) => ({ opening_receipt: { ...whole.opening_receipt, header: flipped(at) } })),
   ])
     assert.equal(await visit.drop({ "a.json": JSON.stringify({ ...whole, ...edit }) }), "This statement is false");
+  await visit.drop({ "a.json": JSON.stringify({ ...whole, signatures: [] }) });
+  assert.equal(await visit.failure(), "unsigned statement");
 });

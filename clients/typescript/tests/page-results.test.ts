@@ -147,6 +147,7 @@ test("spaces that could not be seen in an account are spelled out", async (t) =>
 test("a result that is left open is doubted once it is old", async (t) => {
   const visit = await Visit.begin(t, browser);
   assert.equal(await visit.open(link), "Your balances are in the books");
+  await visit.page.getByText(/That was \d+ seconds? ago/).waitFor();
   await visit.page.evaluate("{ const { now } = Date; Date.now = () => now() + 86_400_000; }");
   await visit.page.getByText("but may be out of date").waitFor();
   assert.doesNotMatch(await visit.text("#summary"), /Up to date/);

@@ -104,6 +104,17 @@ test("a check passes though the call for the trust file reaches a server that is
   }
 });
 
+test("a batch that closed during the wait for cosignatures is no cause for doubt", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  let lag = { stale: true, behind: 1, was_newest: true };
+  await visit.page.route("**/v1/checks?*", async (route) => {
+    await route.fulfill({ json: { ...((await (await route.fetch()).json()) as object), ...lag } });
+  });
+  assert.equal(await visit.open(link), "Your balances are in the books");
+  lag = { ...lag, was_newest: false };
+  assert.match(await visit.press("Check again"), /but may be out of date/);
+});
+
 test("a server that knows no checks is told from one that lacks the batch", async (t) => {
   const visit = await Visit.begin(t, browser);
   await visit.open(cluster.url);

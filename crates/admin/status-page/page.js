@@ -123,6 +123,13 @@ function lackWorkers(ledgers, workers) {
   return ledgers.some(lacksOne) && 2 * ledgers.filter((node) => node.state === "ready").length <= ledgers.length;
 }
 
+/** A reason comes as a terminal would show it, and with dots for its amounts, which the monitor may not learn. */
+const plainly = (reason) =>
+  reason
+    .replace(/"\.{3}" (\S+?)( would be owed)?, and the most is "\.{3}"/, "more $1$2 than its limit")
+    .replace(/by "\.{3}", but its stated flow is "\.{3}"/, "by other than its stated flow")
+    .replaceAll("`", "");
+
 /** What is wrong, worst first, each with its tone. */
 function troubles(survey) {
   const withRole = (role) => survey.nodes.filter((node) => node.role === role);
@@ -140,7 +147,7 @@ function troubles(survey) {
     !leader && ["bad", "No ledger node leads"],
     leader && leader.state !== "ready" && ["bad", "The leader takes no batch yet"],
     lackWorkers(ledgers, workers) && ["bad", "Too few ledger nodes have all their workers"],
-    leader?.rejected && ["bad", `Nothing is saved since ${leader.rejected}`],
+    leader?.rejected && ["bad", `Nothing is saved since ${plainly(leader.rejected)}`],
     provers.length > 0 && !(survey.can_prove ?? provers.some(isServing)) && ["bad", "Users cannot get proofs"],
     relays.length > 0 && !relays.some(isServing) && ["bad", "No relay answers"],
     isOverdue && ["bad", "The newest roots lack cosignatures"],

@@ -70,7 +70,7 @@ export function isRetired({ lastBatch }: LedgerKey): boolean {
 
 /** Which file passes a batch that a retired key signed. */
 export function fileBeforeKeyChange(batch: bigint): string {
-  return `You need ${WITH_RETIRED_KEYS}, if you saved that with it. Otherwise take from earlier-trust/, where you got your trust file, the up-to-batch-N.json with the lowest N that is ${batch} or more.`;
+  return `You need the trust file that you saved with it, trust.json or ${WITH_RETIRED_KEYS}. Otherwise ask the exchange or an auditor for earlier-trust/, and take the up-to-batch-N.json with the lowest N that is ${batch} or more.`;
 }
 
 /** `file`, and those of `keys` that signed once and are not stolen. Null if there are none. */

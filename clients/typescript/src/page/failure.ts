@@ -190,6 +190,11 @@ export const EXPLANATIONS = {
     meaning: "What it claims does not match what was signed. It has been altered or damaged since it was made.",
     next: "Do not rely on it. Ask whoever gave it to you for the original.",
   },
+  "unsigned statement": {
+    title: "This statement's changes are not signed",
+    meaning: "Its opening and closing balances hold, but nobody whom the trust file accepts signed the list between.",
+    next: "Do not rely on that list. Ask whoever gave it to you for the original.",
+  },
   "old trust file": {
     title: "This trust file is for earlier batches",
     meaning: "It cannot tell whether a later batch is true or false.",
@@ -199,7 +204,7 @@ export const EXPLANATIONS = {
   "new trust file": {
     title: "This trust file is for later batches",
     meaning: "The batch is from before a change of auditors, and has too few cosigners by today's demands.",
-    next: "Treat it as unconfirmed. Get that file from earlier-trust/, where you got your trust file, and choose it.",
+    next: "Treat it as unconfirmed. Choose the trust file that you saved with it, or ask the exchange or an auditor for the one in earlier-trust/.",
     isAboutTrustFile: true,
   },
   "retired key": {
@@ -247,7 +252,7 @@ export const EXPLANATIONS = {
     title: "Too few auditors have cosigned",
     meaning:
       "The exchange signed this batch, but not all the auditors that the trust file demands have. They may be late or offline, or may have refused.",
-    next: "Treat the balances as unconfirmed, and try again with your link in a minute. If it lasts, ask the auditors why.",
+    next: "Treat the balances as unconfirmed, and try again with your link in a minute. If it lasts, make sure that your trust file is the newest, and ask the auditors why.",
     isPassing: true,
   },
   unexpected: {

@@ -47,7 +47,11 @@ function explain(error: unknown, source: "server" | "file"): Explanation & { cau
     cause = "retired key";
     particulars = fileBeforeKeyChange(error.batch);
   }
-  const general: Explanation = EXPLANATIONS[cause];
+  const general: Explanation = { ...EXPLANATIONS[cause] };
+  // No wait gives a saved file more cosignatures.
+  if (cause === "too few cosigners" && source === "file")
+    general.next =
+      "Treat it as unconfirmed. Check it against the newest trust file. If a cosigner's key was stolen since, get a new receipt with your link.";
   return { ...general, cause, meaning: `${general.meaning} ${particulars}`.trim() };
 }
 

@@ -16,6 +16,7 @@ import { demandsNoAuditor, doubtNote, type TrustFile } from "./trust-file.js";
 import { amount, assetName, count, duration, moment } from "./words.js";
 
 const AGE_CHECK_MS = 1_000;
+const NEWEST_FILE = "get the newest trust file from an auditor or regulator: yours may ask for auditors who have left.";
 const FEW_ROWS = 12;
 const TRUST_FILES = {
   chosen: "your own trust file",
@@ -64,7 +65,7 @@ function balanceTable({ entries }: Proven): Child[] {
 
 /** A server can lie about `stale`, but not about the signed time, so that is held against this device's clock. */
 function freshness(result: Result): { text: string; isDoubtful: boolean } {
-  const { proven, subject, hasAged, settled, statement, behind } = result;
+  const { proven, subject, hasAged, settled, statement, behind, trustFile } = result;
   const ageMs = Date.now() - Number(proven.header.timeMs);
   const doubt = (text: string) => ({ text, isDoubtful: true });
   const calm = (text: string) => ({ text, isDoubtful: false });
@@ -90,7 +91,7 @@ function freshness(result: Result): { text: string; isDoubtful: boolean } {
   // From 100 on it may be a served pin, after which the auditors have cosigned more.
   if (behind)
     return doubt(
-      `This is the newest cosigned batch at hand, and it is ${age}. ${behind < 100 ? count(Number(behind), "later batch is", "later batches are") : "The latest are"} still waiting for the auditors, so recent trades may be missing. Check again in a minute, and if it lasts, ask them why.`,
+      `This is the newest cosigned batch at hand, and it is ${age}. ${behind < 100 ? count(Number(behind), "later batch is", "later batches are") : "The latest are"} still waiting for the auditors, so recent trades may be missing. Check again in a minute, and if it lasts, ${trustFile.origin === "chosen" ? NEWEST_FILE : "ask them why."}`,
     );
   if (proven.stale)
     return doubt(
@@ -198,7 +199,7 @@ export function summaryCard(result: Result, retries: Retries | null): HTMLElemen
       {},
       fact("Batch", `${header.batch}`),
       fact("Time", moment(header.timeMs)),
-      isDoubtful ? null : fact("Freshness", text),
+      isDoubtful ? null : fact("Freshness", text, html("span", { class: "checked" })),
       fact("Root", html("code", { class: "root" }, toHex(header.postRoot))),
     ),
     retries &&
@@ -260,7 +261,9 @@ function ageingSummary(result: Result, retries: Retries | null): HTMLElement {
   const isFresh = result.subject === "newest" && !freshness(result).isDoubtful;
   const summary = summaryCard(result, retries);
   if (!isFresh) return summary;
+  const checkedMs = Date.now();
   const timer = setInterval(() => {
+    summary.querySelector(".checked")?.replaceChildren(` That was ${duration(Date.now() - checkedMs)} ago.`);
     if (summary.isConnected && Date.now() - Number(result.proven.header.timeMs) <= SUSPECT_AGE_MS) return;
     clearInterval(timer);
     summary.replaceWith(summaryCard({ ...result, hasAged: true }, retries));

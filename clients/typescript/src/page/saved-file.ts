@@ -31,13 +31,22 @@ function blameOpening(error: unknown): never {
   throw isOfItsAge ? new Failure("opening untrusted", error.message) : error;
 }
 
+/** Both of its receipts have passed by now. */
+function blameSigners(error: unknown): never {
+  throw error instanceof Refusal && error.kind === "untrusted"
+    ? new Failure("unsigned statement", error.message)
+    : error;
+}
+
 async function checkStatement(fields: Receipt, inUse: TrustFile): Promise<Result> {
   try {
     const { trustFile } = await checkReceipt(asObject(fields.closing_receipt, "the closing receipt"), inUse);
     const opening = await checkReceipt(asObject(fields.opening_receipt, "the opening receipt"), inUse).catch(
       blameOpening,
     );
-    const statement = await runInBrowser(verifyStatement(trustFile.trust, fields, opening.trustFile.trust));
+    const statement = await runInBrowser(verifyStatement(trustFile.trust, fields, opening.trustFile.trust)).catch(
+      blameSigners,
+    );
     return { proven: statement.to, receipt: fields, trustFile, subject: "file", statement };
   } catch (error) {
     if (!(error instanceof Refusal)) throw error;

@@ -159,8 +159,9 @@ export async function fetchProven(link: Link, file: TrustFile): Promise<Fetched>
     nonce,
   }));
   // A batch that closed during the wait for cosignatures has nothing that the user could have missed.
-  const wasNewest = answer.was_newest === true;
-  const behind = wasNewest ? 0n : asU64(answer.behind ?? 0n, "behind");
+  const later = asU64(answer.behind ?? 0n, "behind");
+  const isOvertaken = later > 0n && answer.was_newest === true;
+  const behind = isOvertaken ? 0n : later;
   const hasAbsence = entries.some(({ balance }) => balance === null);
   const receipt = {
     version: 1,
@@ -168,7 +169,7 @@ export async function fetchProven(link: Link, file: TrustFile): Promise<Fetched>
     ...entryFields(entries),
     batch,
     root: answer.root,
-    stale: !wasNewest && (behind > 0n || answer.stale),
+    stale: !isOvertaken && (behind > 0n || answer.stale),
     reveals_proof_key: hasAbsence,
     ...(hasAbsence && { proof_key: toHex(credential.proofKey), certificate: toHex(credential.certificateBytes) }),
     proof: answer.proof,

@@ -13,6 +13,8 @@ use tokio::sync::mpsc;
 /// As many as a feed server lists, with room for those that come between two surveys.
 const NEWEST_KEPT: usize = 256;
 const SLOW_SHOWN: usize = 20;
+/// For so long the page names the slowest batch at its top, however many were slow after it.
+const SLOW_NEWS_MS: u64 = 60_000;
 /// As long as the nodes keep their notes, so `rootbook trace` can explain each one that is shown.
 const SLOW_KEPT_MS: u64 = 3_600_000;
 /// Looks that may wait for the collector. Any more are dropped.
@@ -39,6 +41,12 @@ pub struct Summary {
     slowest_ms: f64,
     machine: String,
     cause: String,
+}
+
+impl Summary {
+    fn is_within(&self, period_ms: u64, now_ms: u64) -> bool {
+        now_ms.saturating_sub(self.time_ms) < period_ms
+    }
 }
 
 pub(super) struct Batches {
@@ -106,10 +114,12 @@ impl Batches {
         self.newest.lock().get(&batch).cloned()
     }
 
-    /// Of the last hour, newest first.
+    /// The newest of the last hour, and then the slowest of the last minute that is not among those.
     pub fn slow(&self, now_ms: u64) -> Vec<Summary> {
-        let is_recent = |summary: &&Summary| now_ms.saturating_sub(summary.time_ms) < SLOW_KEPT_MS;
-        self.slow.lock().iter().filter(is_recent).cloned().collect()
+        let slow = self.slow.lock();
+        let newest = slow.iter().take(SLOW_SHOWN).filter(|it| it.is_within(SLOW_KEPT_MS, now_ms));
+        let others = slow.iter().skip(SLOW_SHOWN).filter(|it| it.is_within(SLOW_NEWS_MS, now_ms));
+        newest.chain(others.max_by(|a, b| a.total_ms.total_cmp(&b.total_ms))).cloned().collect()
     }
 
     fn summary(&self, trace: &Trace, time_ms: u64) -> Summary {
@@ -133,7 +143,10 @@ impl Batches {
         if summary.is_slow {
             let place = slow.partition_point(|other| other.batch > summary.batch);
             slow.insert(place, summary.clone());
-            slow.truncate(SLOW_SHOWN);
+            let mut places = 0..;
+            slow.retain(|it| {
+                places.next() < Some(SLOW_SHOWN) || it.is_within(SLOW_NEWS_MS, summary.time_ms)
+            });
         }
     }
 
@@ -169,5 +182,33 @@ async fn export(
             }
         }
         was_failing = sent.is_err();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a stall, each batch that waited is less slow than the one before.
+    #[test]
+    fn the_slowest_batch_of_a_long_stall_is_shown_for_a_minute() {
+        let tracing = Tracing { slow: Duration::from_secs(1), exporter: None };
+        let batches = Batches::start(tracing, Metrics::default().tracer().clone());
+        for batch in 0..140 {
+            batches.show_if_slow(&Summary {
+                batch,
+                time_ms: 0,
+                is_cosigned: true,
+                total_ms: 72_000.0 - 500.0 * batch as f64,
+                is_slow: true,
+                slowest: Phase::Relay,
+                slowest_ms: 0.0,
+                machine: String::new(),
+                cause: String::new(),
+            });
+        }
+        let shown = |now_ms| Vec::from_iter(batches.slow(now_ms).iter().map(|it| it.batch));
+        assert_eq!(shown(0), Vec::from_iter((120..140).rev().chain([0])));
+        assert_eq!(shown(SLOW_NEWS_MS), Vec::from_iter((120..140).rev()));
     }
 }

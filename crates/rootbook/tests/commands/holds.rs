@@ -227,6 +227,7 @@ fn a_served_pin_is_on_every_servers_disk_once_the_command_returns_and_until_it_e
     for end in ["--serving", ""] {
         let said = shell.run("pin -c c --batch 7 --serve").succeeds();
         assert!(said.contains("It is served by prover-1.\n"), "{said}");
+        assert!(said.contains("add &batch="), "{said}");
         assert_eq!((has_copy("prover-1"), has_copy("prover-2")), (true, false));
         assert_eq!(is_served(), true);
         shell.run("prove -c c 1001 BTC --batch 7 --from prover-1").succeeds();

@@ -272,6 +272,7 @@ impl Pin {
                 |name: &str, percent| note(format_args!("{name} has copied {percent}%."));
             let servers = cluster.until_served(batch, progress).await.map_err(as_harmless)?;
             text += &format!(" It is served by {}.", servers.join(", "));
+            text += &format!("\nTo send users to it, add &batch={batch} to their links.");
         }
         let text = format!("{text}\n{}", describe(&header));
         output.print(row, text)

@@ -78,10 +78,10 @@ final class Checker {
     long began = System.nanoTime();
     Json proven = ask(server, link.batch());
     // A batch that closed during the wait for cosignatures has nothing that the user could have missed.
-    boolean wasNewest = proven.find("was_newest").map(Json::bool).orElse(false);
+    boolean isOvertaken = proven.find("was_newest").map(Json::bool).orElse(false) && proven.get("behind").u64() > 0;
     for (Json answer = proven; ; ) {
       try {
-        return verify(answer, proven.get("stale").bool() && !wasNewest);
+        return verify(answer, proven.get("stale").bool() && !isOvertaken);
       } catch (Refused refused) {
         if (!refused.lacksCosigners) {
           throw refused;
