@@ -15,6 +15,7 @@ use crate::Control;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 const STORING_PATIENCE: Duration = Duration::from_secs(15);
 const STORING_PAUSE: Duration = Duration::from_millis(500);
+const CLOCKS_APART_MS: u64 = 5000;
 const SHORTEST_MS: u64 = 1000;
 
 impl Control {
@@ -41,24 +42,39 @@ impl Control {
         let mut draft = self.draft(&self.roster()?, &self.trust()?)?;
         let record = &mut draft.record;
         match (record.links_last_ms, last_ms) {
-            (Some(_), None) => ensure!(
-                may_revive,
-                "nothing is changed: if links last for ever, every link that has ended works again, \
-                 a leaked one too. Give a long time instead, such as 365days, or add --revive-ended"
-            ),
+            (Some(_), None) => {
+                ensure!(
+                    may_revive,
+                    "nothing is changed: if links last for ever, every link that has ended works \
+                     again, a leaked one too. Give a long time instead, such as 365days, or add \
+                     --revive-ended"
+                );
+                record.links_ended_ms = None;
+            }
             (Some(before), Some(after)) if before < after => {
-                // Not by this machine's clock, which could end links that are yet to be issued.
-                let now = ledger_time(&self.transport()?, ANSWER_PATIENCE).await.context(
-                    "nothing is changed: most ledger nodes must run this release and tell their \
-                     time, so that the links that have ended stay so",
-                )?;
-                record.links_ended_ms =
-                    record.links_ended_ms.max(Some(now.now_ms().saturating_sub(before)));
+                let ended_ms = self.agreed_time_ms().await?.saturating_sub(before);
+                record.links_ended_ms = record.links_ended_ms.max(Some(ended_ms));
             }
             _ => {}
         }
         record.links_last_ms = last_ms;
         self.enact(draft).await
+    }
+
+    /// A slow clock would revive links, and a fast one end those that are yet to be issued.
+    async fn agreed_time_ms(&self) -> Result<u64> {
+        let theirs = ledger_time(&self.transport()?, ANSWER_PATIENCE).await.context(
+            "nothing is changed: most ledger nodes must run this release and tell their time, so \
+             that the links that have ended stay so",
+        )?;
+        let (theirs, own) = (theirs.now_ms(), self.platform().clock().unix_ms());
+        ensure!(
+            theirs.abs_diff(own) <= CLOCKS_APART_MS,
+            "nothing is changed: this machine's clock and the ledger nodes' differ by {} s, so it \
+             cannot tell which links have ended. Set them, and run this again",
+            theirs.abs_diff(own) / 1000
+        );
+        Ok(theirs.max(own))
     }
 
     /// The proof servers that may yet honour links for longer than the newest record says, if that has

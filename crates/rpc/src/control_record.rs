@@ -65,7 +65,13 @@ pub struct ControlRecord {
 }
 
 impl ControlRecord {
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
+
+    /// Commands of 0.4.0 may follow a record, unless they would drop the end of links from it.
+    fn with_lowest_version(self) -> Self {
+        let needs_newest = self.version != Self::VERSION || self.links_ended_ms.is_some();
+        Self { version: if needs_newest { self.version } else { 1 }, ..self }
+    }
 }
 
 /// The store's policy is where pins and the retention are in force. This says who asked.
@@ -148,7 +154,7 @@ impl SignedRecord {
     ) -> Result<Self, UnreadableRecord> {
         let rules = serde_json::to_string(&SaltedRules { salt, rules })?;
         let record = ControlRecord { rules: Digest::of(rules.as_bytes()), ..record };
-        let record = serde_json::to_string(&record)?;
+        let record = serde_json::to_string(&record.with_lowest_version())?;
         let unsigned: Self =
             Envelope { record, signatures: Vec::new(), rules: Some(rules) }.try_into()?;
         match unsigned.encode().len() + 256 * Self::MAX_SIGNATURES {

@@ -66,7 +66,7 @@ pub struct RecordSync {
     heeded: watch::Sender<(u64, bool)>,
     /// That record's, or 0. Every proof reads it, and so takes no lock.
     links_last_ms: AtomicU64,
-    /// The latest of any record. It is set first, so a longer time is never read without it.
+    /// Likewise. It is set first, so a longer time is never read without it.
     links_ended_ms: AtomicU64,
     unordered: Mutex<Vec<SignedRecord>>,
     refused: Mutex<Option<u64>>,
@@ -101,11 +101,11 @@ impl RecordSync {
     pub fn heed(&self, record: &SignedRecord) {
         let last_ms = record.record().links_last_ms;
         let ended_ms = record.record().links_ended_ms.unwrap_or(0);
-        self.links_ended_ms.fetch_max(ended_ms, Ordering::Release);
         self.heeded.send_if_modified(|heeded| {
             let is_latest = record.number() + 1 >= heeded.0;
             if is_latest {
                 *heeded = (record.number() + 1, last_ms.is_some());
+                self.links_ended_ms.store(ended_ms, Ordering::Release);
                 self.links_last_ms.store(last_ms.map_or(0, |ms| ms.max(1)), Ordering::Release);
             }
             is_latest

@@ -4,7 +4,7 @@
 //! between the answer is 503, since another server may know better. `journal/link-ages.md` has the design.
 
 use std::convert::Infallible;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -13,14 +13,16 @@ use rootbook_replica::Reader;
 use rootbook_rpc::{ClockReading, LinkTerms, Refusal, Transport, ledger_time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::prover::checked_file;
+use crate::prover::link_lease::{LEDGER_PATIENCE, LinkLease};
 
 pub const GET_ANOTHER: &str = "sign in to the exchange and ask for a new one";
-pub const LEDGER_PATIENCE: Duration = Duration::from_millis(800);
 const FILE: &str = "ended-links";
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Saving a later record may take long, and the look does not wait for that.
+const CONFIRMING_PATIENCE: Duration = Duration::from_secs(1);
 /// How much later than its file's times a server can have gone on, given a disk that works.
 const UNSAVED_MS: u64 = 4_000;
 /// Clocks that are this close agree.
@@ -35,22 +37,26 @@ pub struct LinkAges {
     known: SetOnce<RwLock<Known>>,
 }
 
+#[derive(Clone, Copy)]
 struct Known {
     /// Most ledger nodes' time. Until they are heard, the latest that this server knew of at its start.
     second: ClockReading,
     /// The time that both had reached at the last look, once the ledger nodes have been heard.
     agreed: Option<ClockReading>,
-    /// By the newest header. An old one says nothing more, since a ledger may be idle.
+    /// The latest of those.
+    reached_ms: u64,
+    /// By the newest header, or as far as the last run may have come. An old header says nothing more,
+    /// since a ledger may be idle.
     past_ms: u64,
     /// The time of issue up to which links have ended, whatever any clock or setting says later.
     ended_ms: u64,
-    /// Up to here, this server's last run may have ended them too.
-    doubted_ms: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Saved {
-    time_ms: u64,
+    second_ms: u64,
+    uptime: Option<(Vec<u8>, Duration)>,
+    reached_ms: u64,
     ended_ms: u64,
 }
 
@@ -61,8 +67,7 @@ impl LinkAges {
 
     /// The age of a link that is current. It waits for the first look at the clocks.
     pub async fn of_current(&self, issued_ms: u64, terms: LinkTerms) -> Result<Duration, Refusal> {
-        let shared = self.known.wait().await;
-        let known = shared.read();
+        let known = *self.known.wait().await.read();
         let own_ms = self.clock.unix_ms();
         let (earliest, latest) = known.bounds(own_ms);
         let do_agree = latest - earliest <= CLOSE_MS;
@@ -76,14 +81,10 @@ impl LinkAges {
         };
         if issued_ms <= ended_ms {
             // If all clocks have gone back so far, a new link looks just like an ended one.
-            Err(if ended_ms < latest { expired() } else { unsure() })
+            Err(if ended_ms < own_ms.max(known.second.now_ms()) { expired() } else { unsure() })
         } else if has_expired_by(if do_agree { latest } else { earliest }) {
-            if known.agreed.is_some() {
-                drop(known);
-                shared.write().end_up_to(issued_ms);
-            }
             Err(expired())
-        } else if has_expired_by(latest) || issued_ms <= known.doubted_ms {
+        } else if has_expired_by(latest) {
             Err(unsure())
         } else if issued_ms <= latest.saturating_add(MOST_AHEAD_MS) {
             Ok(Duration::from_millis(latest.saturating_sub(issued_ms)))
@@ -98,92 +99,112 @@ impl LinkAges {
     }
 
     /// For the server's status.
-    pub fn trouble(&self) -> Option<String> {
+    pub fn trouble(&self, terms: LinkTerms) -> Option<String> {
         let known = self.known.get()?.read();
         let (earliest, latest) = known.bounds(self.clock.unix_ms());
-        if known.ended_ms >= latest {
-            return Some(format!(
-                "the clocks have gone back, to before links that have ended, so it refuses new ones \
-                 too. If they are right now, stop it and remove data/{FILE}"
-            ));
+        if terms.ended_ms > latest.saturating_add(WORKING_MS) {
+            return Some(
+                "links were ended up to a time that is still to come, so it refuses new ones too. If \
+                 the clocks are right now, give `links --last` with `forever --revive-ended`, and \
+                 then with the time"
+                    .into(),
+            );
         }
         (latest - earliest > WORKING_MS).then(|| {
             let seconds = (latest - earliest) / 1000;
-            format!("its clock and the ledger's differ by {seconds} s, so it may refuse good links")
+            format!(
+                "its clock and the ledger's differ by {seconds} s, or have gone back, so it may refuse \
+                 good links. If this lasts once they are right, stop it and remove data/{FILE}"
+            )
         })
     }
 
     /// Looks at the clocks, and saves what has ended, for as long as links expire.
-    pub async fn keep(&self, host: &Host, transport: &Transport, reader: &Reader) -> Infallible {
+    pub async fn keep(
+        &self,
+        host: &Host,
+        transport: &Transport,
+        lease: &LinkLease,
+        reader: &Reader,
+    ) -> Infallible {
         let sync = transport.record_sync();
-        let first = OnceLock::new();
+        let mut has_warned = false;
+        sync.until_links_expire().await;
+        let saved = checked_file::read(host, FILE).await.unwrap_or_default();
+        let mut known = Known::from(&saved, &*self.clock);
         loop {
-            sync.until_links_expire().await;
             let theirs = ledger_time(transport, LEDGER_PATIENCE).await;
             let header_ms = reader.newest().map_or(0, |it| it.published().header().time_ms);
-            let last_ms = sync.link_terms().map_or(u64::MAX, |terms| terms.last_ms);
-            let look =
-                |known: &mut Known| known.look(self.clock.unix_ms(), theirs, header_ms, last_ms);
-            let saved = match self.known.get() {
-                Some(known) => look(&mut known.write()),
-                None => {
-                    let saved = checked_file::read(host, FILE).await.unwrap_or_default();
-                    let mut known = Known::from(&saved, self.clock.unix_ms());
-                    let saved = look(&mut known);
-                    let _nobody_else_sets_it = self.known.set(RwLock::new(known));
-                    saved
-                }
-            };
-            if let Err(error) = checked_file::write(host, FILE, &saved).await {
-                first.get_or_init(|| tracing::warn!(%error, "cannot save which links have ended"));
+            known.look(self.clock.unix_ms(), theirs, header_ms);
+            // Only by a setting that still held after that time. Under one that has been made longer, it
+            // would end links that were issued since.
+            if let Some(agreed_ms) = theirs.and(known.agreed).map(ClockReading::now_ms)
+                && timeout(CONFIRMING_PATIENCE, lease.has_newest_record()).await == Ok(true)
+                && let Some(terms) = sync.link_terms()
+            {
+                known.ended_ms = known.ended_ms.max(agreed_ms.saturating_sub(terms.last_ms));
+            }
+            if self.known.set(RwLock::new(known)).is_err() {
+                *self.known.wait().await.write() = known;
+            }
+            if let Err(error) = checked_file::write(host, FILE, &known.saved(&*self.clock)).await
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                tracing::warn!(%error, "cannot save which links have ended");
             }
             sleep(LOOK_EVERY).await;
+            sync.until_links_expire().await;
         }
     }
 }
 
 impl Known {
-    fn from(saved: &Saved, own_ms: u64) -> Self {
+    fn from(saved: &Saved, clock: &dyn Clock) -> Self {
+        // Unless the machine has restarted too, its stopwatch says how long ago that was.
+        let away = saved.uptime.as_ref().zip(clock.uptime()).and_then(|((name, then), now)| {
+            now.elapsed.checked_sub(*then).filter(|_| now.clock_name == *name)
+        });
+        let second_ms = match away {
+            Some(away) => saved.second_ms.saturating_add(away.as_millis() as u64),
+            None => saved.second_ms.max(clock.unix_ms()),
+        };
         Self {
-            second: ClockReading::new(own_ms.max(saved.time_ms)),
+            second: ClockReading::new(second_ms),
             agreed: None,
-            past_ms: 0,
+            reached_ms: saved.reached_ms,
+            past_ms: saved.reached_ms.saturating_add(UNSAVED_MS),
             ended_ms: saved.ended_ms,
-            doubted_ms: saved.ended_ms.saturating_add(UNSAVED_MS),
+        }
+    }
+
+    fn saved(&self, clock: &dyn Clock) -> Saved {
+        Saved {
+            second_ms: self.second.now_ms(),
+            uptime: clock.uptime().map(|it| (it.clock_name, it.elapsed)),
+            reached_ms: self.reached_ms,
+            ended_ms: self.ended_ms,
         }
     }
 
     /// The earliest and the latest that the time can be.
     fn bounds(&self, own_ms: u64) -> (u64, u64) {
         let second_ms = self.second.now_ms();
-        (own_ms.min(second_ms), own_ms.max(second_ms).max(self.past_ms))
-    }
-
-    fn end_up_to(&mut self, issued_ms: u64) {
-        self.ended_ms = self.ended_ms.max(issued_ms);
+        (own_ms.min(second_ms), own_ms.max(second_ms).max(self.past_ms).max(self.reached_ms))
     }
 
     /// No one clock ends a link for good, or a moment's error would shut out every user until then.
-    fn look(
-        &mut self,
-        own_ms: u64,
-        theirs: Option<ClockReading>,
-        header_ms: u64,
-        last_ms: u64,
-    ) -> Saved {
-        self.past_ms = self.past_ms.max(header_ms.saturating_sub(WORKING_MS));
-        let before = self.agreed;
+    fn look(&mut self, own_ms: u64, theirs: Option<ClockReading>, header_ms: u64) {
+        let header_ms = header_ms.saturating_sub(WORKING_MS);
+        self.past_ms = self.past_ms.max(header_ms);
         if let Some(theirs) = theirs {
             self.second = theirs;
-        } else if self.second.now_ms() < self.past_ms {
-            self.second = ClockReading::new(self.past_ms);
+        } else if self.second.now_ms() < header_ms {
+            self.second = ClockReading::new(header_ms);
         }
-        let second_ms = self.second.now_ms();
+        let (before, second_ms) = (self.agreed, self.second.now_ms());
         self.agreed = theirs.or(before).map(|_| ClockReading::new(own_ms.min(second_ms)));
         // The one before counts too, in case the clocks have just gone back.
-        for agreed in before.into_iter().chain(self.agreed) {
-            self.end_up_to(agreed.now_ms().saturating_sub(last_ms));
-        }
-        Saved { time_ms: second_ms, ended_ms: self.ended_ms }
+        let times = before.into_iter().chain(self.agreed).map(ClockReading::now_ms);
+        self.reached_ms = times.fold(self.reached_ms, u64::max);
     }
 }

@@ -16,8 +16,8 @@ use rootbook_store::HistoryStore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::prover::freshness::FreshnessChecker;
-use crate::prover::link_ages::LEDGER_PATIENCE;
 
+pub const LEDGER_PATIENCE: Duration = Duration::from_millis(800);
 const STORE_PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 
@@ -77,6 +77,12 @@ impl LinkLease {
                 self.hear_store(&store, |later| later.iter().any(|it| !self.goes_by(it))).await;
             }
         }
+    }
+
+    /// Whether most ledger nodes, asked now, have no later one to give.
+    pub async fn has_newest_record(&self) -> bool {
+        let due = self.transport.record_sync().due();
+        self.hear_most_ledger_nodes().await && self.transport.record_sync().due() == due
     }
 
     /// Takes the later records of each ledger node and relay that answers. False if most ledger nodes do not.

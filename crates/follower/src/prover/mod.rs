@@ -159,7 +159,8 @@ pub async fn run(
         let totals = prover.totals.keep(&host, accepted_totals);
         let pins = past::tend_served(&host, prover.past.clone(), settings.served);
         let link_keys = prover.tokens.keep_keys(&host);
-        let link_ages = prover.tokens.ages.keep(&host, &transport, &prover.reader);
+        let link_ages =
+            prover.tokens.ages.keep(&host, &transport, &prover.tokens.lease, &prover.reader);
         let links = prover.tokens.lease.keep(|| prover.store(), &prover.freshness_checker);
         tokio::join!(catching_up, handovers, confirming, totals, pins, link_keys, link_ages, links)
     };

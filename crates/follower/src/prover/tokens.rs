@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::prover::checked_file;
 use crate::prover::gate::Gate;
-use crate::prover::link_ages::{GET_ANOTHER, LEDGER_PATIENCE, LinkAges};
-use crate::prover::link_lease::LinkLease;
+use crate::prover::link_ages::{GET_ANOTHER, LinkAges};
+use crate::prover::link_lease::{LEDGER_PATIENCE, LinkLease};
 
 const KEYS_FILE: &str = "link-keys";
 const RENEW_EVERY: Duration = Duration::from_secs(3600);
@@ -130,8 +130,8 @@ impl Tokens {
 
     /// For the server's status.
     pub fn trouble(&self) -> Option<String> {
-        self.transport.record_sync().link_terms()?;
-        self.ages.trouble().or_else(|| self.lease.trouble())
+        let terms = self.transport.record_sync().link_terms()?;
+        self.ages.trouble(terms).or_else(|| self.lease.trouble())
     }
 
     async fn ask<T: DeserializeOwned>(&self, call: impl Fn(&Peer) -> Call) -> Result<T, CallError> {

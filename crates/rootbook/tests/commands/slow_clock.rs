@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use rootbook_admin::Cluster;
 use rootbook_client::folder::{ClusterFolder, Platform};
 use rootbook_client::submit::{CloseTime, Kind, Outcome, SubmitterSettings};
+use rootbook_control::Control;
 use rootbook_exchange::Exchange;
 use rootbook_exchange::spool::{Adding, Drain, Event, Format, Name, Spool, Until};
 use rootbook_exchange::stream::{End, Stream};
@@ -62,6 +64,19 @@ impl SlowMachine {
 fn assert_dated_truly(shell: &Shell, id: u64, true_ms: u64) {
     let error_ms = time_of(shell, BatchId(id)).as_millisecond() - true_ms as i64;
     assert!(error_ms.unsigned_abs() < HOUR_MS / 10, "id {id} is dated {error_ms} ms off");
+}
+
+/// The ledger's clocks once decided alone up to when links had ended, though they may be the wrong ones.
+#[test]
+fn links_last_no_longer_while_this_clock_and_the_ledgers_differ() {
+    let shell = Shell::with_cluster(SMALL);
+    let _up = shell.up();
+    shell.run("links -c c --last 1second").succeeds();
+    let (machine, _) = SlowMachine::with_folder_of(&shell);
+    let control = Control::from(Cluster::open(&shell.path("c")).unwrap().on(Arc::new(machine)));
+    let longer = control.set_links_last_ms(Some(HOUR_MS), false);
+    let refusal = Runtime::new().unwrap().block_on(longer).unwrap_err();
+    assert!(refusal.to_string().contains("differ by"), "{refusal:#}");
 }
 
 #[test]

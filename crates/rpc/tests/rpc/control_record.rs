@@ -91,6 +91,17 @@ fn only_a_signer_of_the_record_in_force_makes_the_next() {
     assert_eq!(verdict(false, &[ANN], |it| it.trust.ledger = LedgerId([2; 32])), Err(OtherLedger));
 }
 
+/// A command of 0.4.0 makes no successor of a later version, and would drop that field from one.
+#[test]
+fn only_a_record_that_has_ended_links_needs_version_2() {
+    let record = first(false).record().clone();
+    assert_eq!(record.version, 2);
+    assert_eq!(
+        signed(ControlRecord { links_ended_ms: None, ..record }, &[ANN]).record().version,
+        1
+    );
+}
+
 #[test]
 fn a_weakening_needs_two_people_once_that_is_set() {
     let edits: [(Edit, Weakening); 13] = [

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rootbook_io::{Clock, Network, SystemClock};
+use rootbook_io::{Clock, Disk, Network, SystemClock};
 use rootbook_rpc::{ControlRecord, Member, Roster, SignedRecord};
 use rootbook_store::Document;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -41,8 +41,12 @@ fn routes() -> BTreeSet<String> {
 }
 
 fn expiring(ledger: &Ledger, transport: &Transport, links_last_ms: Option<u64>) {
+    show_record(ledger, transport, 0, links_last_ms);
+}
+
+fn show_record(ledger: &Ledger, transport: &Transport, number: u64, links_last_ms: Option<u64>) {
     let record = json!({
-        "version": ControlRecord::VERSION, "number": 0, "previous": Digest::ZERO, "time_ms": 0,
+        "version": ControlRecord::VERSION, "number": number, "previous": Digest::ZERO, "time_ms": 0,
         "roster_file": "members = []", "authorities": "", "trust": **ledger.trust.borrow(),
         "signers": [], "needs_two": false, "rules": Digest::ZERO, "links_last_ms": links_last_ms,
     });
@@ -144,13 +148,24 @@ async fn while_the_ledger_is_down_an_emptied_server_gets_its_keys_from_another()
 
 /// Links last an hour, and it has its keys.
 async fn with_clock(ledger: &Ledger, clock: &Arc<SetClock>, disk: MemoryDisk) -> Running {
-    let host = Host { clock: clock.clone(), ..Host::inline(disk) };
+    let host = Host { clock: clock.clone(), ..Host::inline(disk.clone()) };
     let settings = Settings { rounds: giving_up_after(100), ..patient() };
     let running = Running::spawn_on(ledger, transport(&ledger.network, "prover-1"), host, settings);
     eventually(async || running.server.ready().await.ok()).await;
     expiring(ledger, &running.transport, Some(HOUR_MS));
     eventually(async || (of_age(&running, 0).await == 200).then_some(())).await;
+    until_links_have_ended(&disk).await;
     running
+}
+
+fn saved_end(disk: &MemoryDisk) -> Option<u64> {
+    let bytes = disk.read("ended-links").unwrap()?;
+    serde_json::from_slice::<Value>(&bytes[32..]).unwrap()["ended_ms"].as_u64()
+}
+
+/// On a busy machine, a look may not hear the ledger.
+async fn until_links_have_ended(disk: &MemoryDisk) {
+    eventually(async || saved_end(disk).filter(|&ms| ms > 0)).await;
 }
 
 /// The status for a link that was issued so many minutes ago, by the true time.
@@ -252,4 +267,41 @@ async fn where_links_expire_a_proof_server_that_follows_no_records_is_not_fed() 
     eventually(async || (head().await == 503).then_some(())).await;
     let running = Running::start(&ledger, patient()).await;
     running.server.fetch(&request(None, [1])).await.unwrap();
+}
+
+async fn with_short_links(ledger: &Ledger, disk: &MemoryDisk) -> Running {
+    let own = transport(&ledger.network, "prover-1");
+    expiring(ledger, &own, Some(1000));
+    let running = Running::spawn_as(ledger, own, disk.clone(), patient());
+    eventually(async || running.server.ready().await.ok()).await;
+    running
+}
+
+/// It once ended them for good, by the short time that it still went by.
+#[tokio::test]
+async fn links_that_were_issued_while_a_server_had_missed_a_longer_time_work_once_it_knows() {
+    let ledger = Ledger::start().await;
+    show_record(&ledger, &ledger.transport, 1, Some(HOUR_MS));
+    let (disk, issued_ms) = (MemoryDisk::new(), SystemClock.unix_ms() - 2000);
+    let running = with_short_links(&ledger, &disk).await;
+    eventually(async || saved_end(&disk)).await;
+    let ask = || status(&running.raw, "/v1/proofs", &[1], Some(token(1, issued_ms)));
+    assert_eq!(ask().await, 401);
+    show_record(&ledger, &running.transport, 1, Some(HOUR_MS));
+    assert_eq!(ask().await, 200);
+}
+
+/// After a restart it once doubted those of the first seconds, for as long as they lasted.
+#[tokio::test]
+async fn a_longer_time_revives_no_link_and_a_restart_ends_none() {
+    let (ledger, disk) = (Ledger::start().await, MemoryDisk::new());
+    let running = with_short_links(&ledger, &disk).await;
+    until_links_have_ended(&disk).await;
+    expiring(&ledger, &running.transport, Some(HOUR_MS));
+    let new = token(1, SystemClock.unix_ms());
+    running.stop().await;
+
+    let running = with_clock(&ledger, &Arc::default(), disk.power_cut(1)).await;
+    assert_eq!(status(&running.raw, "/v1/proofs", &[1], Some(new)).await, 200);
+    assert_eq!(of_age(&running, 1).await, 401);
 }
