@@ -6,7 +6,7 @@
 //!   whatever a stream has yet to send.
 //!
 //! Either follower gets a checkpoint once the leader has purged past it. All that the checkpoint skips
-//! was by then committed without it. `journal/nodes-that-are-behind.md` has the argument.
+//! was by then committed without it. `tests/backlog_model.rs` checks these rules.
 
 use std::ops::Range;
 use std::sync::Arc;
