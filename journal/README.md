@@ -27,6 +27,7 @@ These notes record each design decision: the problem, what was tried, and what f
 - [One new format for the log, the checkpoint, the anchor and the store](one-format.md)
 - [Failover, and the log under open batches](failover.md)
 - [Old and empty disks](old-disks.md)
+- [Nodes that are behind](nodes-that-are-behind.md)
 - [Suspected losses that have no fix](suspected-losses.md)
 - [Leads that were not followed up](open-leads.md)
 - [One rule for a cold start](cold-start.md)

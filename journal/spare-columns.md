@@ -28,3 +28,15 @@ The Python client takes rows as triples, and a longer row is already an error. `
 
 `totals --batch N --reserves FILE` printed no alert. Clap drops a `requires` when another flag conflicts with the required one, which also let six other pairs through in the test's table.
 Adding conflicts by hand would miss the next flag. So the command line is parsed a second time with every conflict removed, in `unused_flags.rs`. Flags that no rule covered were found by reading each command.
+
+## Word by word
+
+Whole names missed `order_side`, `Dr/Cr Indicator` and `cancelled_at`, and a longer list would have missed the next. So a name is also split at marks, digits and capitals, and each word is judged.
+
+| Option | Verdict |
+|---|---|
+| Refuse every spare column until `--columns` is given | It would end this kind of fault, but the manual has promised since 0.3.0 that notes and times pass. |
+| Judge `order_side` by its values | `sell` beside a positive amount is right on the row that credits the seller, and wrong on an unsigned export. No value tells them apart. |
+| **Refuse a word such as `side` by name, and judge types and states by value** | Chosen. The word after it can clear it, as in `credit_limit` and `seller_id`. |
+
+`fee_currency` and `account_name` still pass, since most exports have such columns. The lists are still a guess at English, so commands now print the columns that they ignored.
