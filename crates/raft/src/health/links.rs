@@ -8,7 +8,7 @@ use rootbook_io::{Gauge, Labelled, LeastTime, Metrics};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::recent::RecentMax;
+use super::recent::{RecentMax, RecentMin};
 use crate::rpc::messages::{Report, Role, VoterStatus};
 use crate::{Settings, Term};
 
@@ -16,8 +16,8 @@ const NOISE_MEMORY: Duration = Duration::from_secs(300);
 const MISTAKE_MEMORY: Duration = Duration::from_secs(3600);
 /// After an outage a node is starting, or TCP is recovering, so its silences are not the usual ones.
 const SETTLING: Duration = Duration::from_secs(2);
-/// Over a minute's worth.
-const DISTANCE_PINGS: usize = 4096;
+/// By age and not by count, since a leader pings far less often than it is pinged.
+const DISTANCE_MEMORY: Duration = Duration::from_secs(40);
 
 pub struct Links {
     settings: Settings,
@@ -34,7 +34,7 @@ pub(super) struct Link {
     pub(super) report: Option<Report>,
     pub(super) round_trips: LeastTime,
     /// The same over so long that load adds nothing.
-    pub(super) distance: LeastTime,
+    pub(super) distance: RecentMin,
     /// How long a ping has waited. It is counted in this node's own ticks, so a stall of this node
     /// adds only one, and is not blamed on the other.
     pub(super) silence: Duration,
@@ -49,7 +49,7 @@ impl Link {
     pub(super) fn new() -> Self {
         let (report, round_trips, silence) = Default::default();
         let [noise, mistakes] = [NOISE_MEMORY, MISTAKE_MEMORY].map(RecentMax::new);
-        let distance = LeastTime::keeping(DISTANCE_PINGS);
+        let distance = RecentMin::new(DISTANCE_MEMORY);
         Self {
             report,
             round_trips,
@@ -65,7 +65,7 @@ impl Link {
         self.silence = Duration::ZERO;
         self.last_outage = Instant::now();
         // The node may have come back by another route, or in another place.
-        self.distance = LeastTime::keeping(DISTANCE_PINGS);
+        self.distance = RecentMin::new(DISTANCE_MEMORY);
     }
 
     pub(super) fn round_trip(&self) -> Duration {
@@ -128,7 +128,7 @@ impl Links {
 
     /// A round trip with no queue on the way.
     pub fn distance_to(&self, voter: u64) -> Option<Duration> {
-        self.links.lock().get(&voter)?.distance.settled()
+        self.links.lock().get(&voter)?.distance.get()
     }
 
     /// To the farthest voter.

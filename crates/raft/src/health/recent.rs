@@ -1,4 +1,4 @@
-//! The longest of some recent times.
+//! The longest and the shortest of some recent times.
 
 use std::time::Duration;
 
@@ -33,5 +33,31 @@ impl RecentMax {
     fn still_counts(&self, periods_ago: u32) -> Duration {
         let counts = self.period_began.elapsed() < self.period * (2 - periods_ago);
         if counts { self.longest[periods_ago as usize] } else { Duration::ZERO }
+    }
+}
+
+/// Likewise. It keeps how far each time is below the greatest.
+pub struct RecentMin {
+    below_the_greatest: RecentMax,
+    noted: u32,
+}
+
+impl RecentMin {
+    /// A stall may lengthen the first few.
+    const ENOUGH: u32 = 4;
+
+    pub fn new(period: Duration) -> Self {
+        Self { below_the_greatest: RecentMax::new(period), noted: 0 }
+    }
+
+    pub fn note(&mut self, time: Duration) {
+        self.below_the_greatest.note(Duration::MAX - time);
+        self.noted = self.noted.saturating_add(1);
+    }
+
+    /// `None` until there are enough times to act on.
+    pub fn get(&self) -> Option<Duration> {
+        let below = self.below_the_greatest.get();
+        (self.noted >= Self::ENOUGH && !below.is_zero()).then(|| Duration::MAX - below)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rootbook_raft::Work;
 use tokio::time::Instant;
 
-use crate::harness::{Cluster, for_each_seed, pause};
+use crate::harness::{Cluster, for_each_seed, name, pause};
 use crate::machine::{LARGE, command};
 
 const MS: Duration = Duration::from_millis(1);
@@ -175,6 +175,24 @@ async fn a_leader_with_a_long_link_gives_way_once() {
     let near = cluster.leader().await;
     assert_ne!(near, far);
     assert_eq!(cluster.status(near).term, term + 1);
+}
+
+/// The old distance once lasted for 4,096 of the leader's own pings, which took 16 minutes.
+#[tokio::test(start_paused = true)]
+async fn the_lead_moves_nearer_to_the_submitter_soon_after_the_distances_have_grown() {
+    let mut cluster = Cluster::new(3, 0).await;
+    let far = settled(&mut cluster).await;
+    let [near, other] = cluster.after(far);
+    for (one, other) in [(far, near), (far, other), (near, other)] {
+        cluster.switch.set_round_trip(one, other, 20 * MS);
+    }
+    let round_trips = [(far, 20), (near, 0), (other, 20)].map(|(at, ms)| (name(at), ms * MS));
+    for _ in 0..200 {
+        cluster.process(far).log.note_submit(round_trips.clone().into());
+        cluster.process(far).log.note_root();
+        pause(500).await;
+    }
+    assert_eq!(cluster.leader().await, near);
 }
 
 #[tokio::test(start_paused = true)]
