@@ -263,7 +263,9 @@ fn due_for_merging<R: Hashable>(logs: &[Log<R>]) -> (Vec<usize>, bool) {
     let room = room / 8 * 7;
     // On a small ledger, a merge's syncs cost more than its bytes.
     let wanted = segments.max(settings.fold_cycle_changes.saturating_mul(R::BYTES as u64)) / 2;
-    let allowed = room.clamp(segments / LEAST_SHARE, wanted);
+    // Runs that the disk refuses stop the batches once they fill their memory, so a merge must be due by then.
+    let least = (segments / LEAST_SHARE).min(logs[0].0.store.waiting_bytes() / 4);
+    let allowed = room.clamp(least, wanted);
     let most_runs = settings.fold_cycle_batches.saturating_mul(RUNS_A_CYCLE_BATCH);
 
     let mut left: u64 = all().map(length).sum();

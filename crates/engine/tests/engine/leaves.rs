@@ -465,7 +465,11 @@ impl Flood {
 
     /// Returns its bytes.
     fn batch(&mut self) -> usize {
-        let delta = by_path(updates::<BlindRecord>(&mut self.rng, &self.keys, 500, 0.0));
+        self.batch_of(500)
+    }
+
+    fn batch_of(&mut self, rows: usize) -> usize {
+        let delta = by_path(updates::<BlindRecord>(&mut self.rng, &self.keys, rows, 0.0));
         for (number, slice) in self.slices.iter_mut().enumerate() {
             apply(slice, &share(self.setup.slicing(), number, &delta)).unwrap();
             slice.publish();
@@ -532,6 +536,23 @@ fn batches_that_outrun_the_merges_on_a_small_disk_wait_for_them_and_nothing_fail
         }
     }
     assert!(waits > 10, "{waits}");
+}
+
+/// The runs filled their memory before any merge was due, and so stopped the batches for good.
+#[test]
+fn a_disk_with_room_for_a_merge_and_no_log_still_takes_batches() {
+    let mut flood = Flood::new(Some(1.15), 1);
+    for _ in 0..30 {
+        flood.batch_of(40);
+        for steps in 0.. {
+            if Unlogged::of(&flood.logs, 0) < Unlogged::Full {
+                break;
+            }
+            assert!(steps < 16);
+            flood.step();
+        }
+    }
+    assert!(flood.logs.iter().all(|log| log.written_batch() > BatchNumber(0)));
 }
 
 #[test]
