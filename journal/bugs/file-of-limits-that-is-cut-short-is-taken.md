@@ -11,3 +11,5 @@
 **Fix** Both are refused, with their line.
 
 **Test** `crates/books/tests/by_asset.rs`: `limits_read_alike_or_their_fault_is_named`.
+
+**A second try** The fix's tester, a model, cut a file inside its header, which removed all limits, and just after a comma (`limits-file-cut-in-its-header-removes-all-limits`). Both are refused now. A last line with no break still passes if its last cell is filled, since editors save such files.

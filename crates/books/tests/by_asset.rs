@@ -70,6 +70,9 @@ fn limits_read_alike_or_their_fault_is_named() {
         let said = read_limits(input(&format!("{header}{rows}"))).unwrap_err().to_string();
         assert!(said.starts_with(message), "{rows}: {said}");
     }
+    for cut in ["asset,most_in,most_out", &format!("{header}BTC,500,500,45000,")] {
+        assert!(read_limits(input(cut)).unwrap_err().to_string().contains("cut short"), "{cut}");
+    }
     let sorted = read_limits(input(&format!("ADA,,,,yes\n{header}BTC,1\n"))).unwrap_err();
     assert!(sorted.to_string().starts_with("line 1: the header must"), "{sorted}");
 }

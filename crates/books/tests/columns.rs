@@ -59,7 +59,8 @@ fn each_word_of_a_name_is_judged_and_each_value_of_a_type_or_state() {
         transfer_type=withdrawal;posting_type=debit;type=sell;ordertype=MARKET_SELL;Type Code=D;\
         event_type=CryptoWithdrawal;category=transfer out;order_status=cancelled;withdrawal_status=failed;\
         payment_state=Declined;cancelled_at=2027-01-05;reversed_at=2027-01-05;cancelTime=1799;\
-        amount_scale=8;sub_account_name=margin";
+        type=D.;type=(D);type=WithDrawal;status=Can Celled;side_name=sell;cancelled_by_user=true;\
+        direction_id=2;amount_scale=8;sub_account_name=margin";
     for (name, value) in columns.split(';').map(|it| it.split_once('=').unwrap()) {
         for file in both(name, value, "5") {
             let said = read(&file, "");

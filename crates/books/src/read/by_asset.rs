@@ -18,7 +18,7 @@ const MOST_MIB: usize = 4;
 pub(crate) struct AssetTable<const N: usize> {
     pub rows: Vec<(u64, [String; N])>,
     pub notation: Notation,
-    /// The last row's, if that lacks both its last cells and its line break.
+    /// The last line, if it lacks its line break, and is the header or has nothing in its last column.
     pub cut_line: Option<u64>,
 }
 
@@ -28,18 +28,21 @@ impl<const N: usize> AssetTable<N> {
         let whole = whole(input)?;
         let text = whole.text()?.trim_start_matches(BYTE_ORDER_MARK);
         let (mut cells, separator, places) = header(text, names)?;
-        let (mut rows, mut cut_line) = (Vec::new(), None);
+        let is_ended = text.ends_with(['\n', '\r']);
+        let (mut rows, mut cut_line) =
+            (Vec::new(), (!is_ended).then(|| text.lines().count() as u64));
         while let Some((line, record)) = cells.next_row() {
-            let Record { cells, text, .. } = record.map_err(|cause| cause.at(line))?;
-            let is_short = places.iter().skip(cells.len()).any(Option::is_some);
+            let Record { cells, .. } = record.map_err(|cause| cause.at(line))?;
             let mut row = [const { String::new() }; N];
             for (at, cell) in cells.iter().enumerate().filter(|(_, cell)| !cell.is_blank()) {
                 let place = places.get(at).copied().flatten().ok_or(Cause::UnnamedCell.at(line))?;
                 row[place] = cell.text.trim().to_owned();
             }
             if row.iter().any(|cell| !cell.is_empty()) {
+                let last_place = places.iter().flatten().next_back();
+                let is_short = last_place.is_some_and(|&place| row[place].is_empty());
+                cut_line = (is_short && !is_ended).then_some(line);
                 rows.push((line, row));
-                cut_line = (is_short && !text.ends_with(['\n', '\r'])).then_some(line);
             }
         }
         let mut amounts = rows.iter().flat_map(|(_, row)| &row[1..]);

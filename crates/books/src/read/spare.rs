@@ -13,13 +13,14 @@ use crate::error::{Cause, Meaning};
 const LONGEST_NAME: usize = 40;
 const MOST_WORDS: usize = 8;
 
-const SIDES: &str = "side sides sign direction dir debit credit dr cr drcr crdr dc buysell inout \
-    buy sell buyer seller deposit withdrawal negative";
-/// After one of those, these name something else, as in `credit_limit` and `seller_id`.
+const SIDES: &str = "sides dir crdr dc buysell inout negative";
+const SIDE_ENDINGS: &str = "side direction amountsign drcr debitcredit";
+const MAYBE_SIDES: &str = "sign debit credit dr cr buy sell buyer seller deposit withdrawal";
+/// After one of the last, these name something else, as in `credit_limit` and `seller_id`.
 const NO_SIDES: &str = "limit score rating line card up in on id name address fee ref reference hash \
     at date time count";
 /// These say how the word before them is held, as in `cancelled_at` and `status_code`.
-const FORMS: &str = "at on date time ts timestamp datetime utc ms by reason flag ind indicator code \
+const FORMS: &str = "at on date time ts timestamp datetime utc ms reason flag ind indicator code \
     name label";
 const VOIDS: &str = "delete deleted remove removed void voided reversed reverted cancel cancelled \
     canceled cancellation failed failure rejected declined denied expired refunded aborted invalid error";
@@ -70,6 +71,8 @@ impl Watch {
             Some(_) if written.starts_with('-') => "sign",
             letters => letters.unwrap_or("prose"),
         };
+        // As it is written for `CryptoWithdrawal`, and bare for `(D)` and `WithDrawal`.
+        let forms = [written, value];
         let amount = amount.trim();
         let is_zero = !amount.contains(|char| matches!(char, '1'..='9'));
         let is_negative = amount.starts_with(['-', '\u{2212}', '(']) || amount.ends_with('-');
@@ -77,8 +80,10 @@ impl Watch {
             _ if is_zero => None,
             Self::Mark => (!says_live(value, kind)).then_some(Meaning::Deletion),
             Self::Current => (!says_yes(value)).then_some(Meaning::Deletion),
-            Self::Vague if says(written, VOIDS) => Some(Meaning::Deletion),
-            Self::Vague => (says_debit(written) && !is_negative).then_some(Meaning::Side),
+            Self::Vague if forms.iter().any(|it| says(it, VOIDS)) => Some(Meaning::Deletion),
+            Self::Vague => {
+                (forms.into_iter().any(says_debit) && !is_negative).then_some(Meaning::Side)
+            }
         };
         meaning.map_or(Ok(()), |meaning| Err(doubt(name, meaning)))
     }
@@ -104,7 +109,7 @@ fn says(value: &str, list: &str) -> bool {
 }
 
 fn says_debit(value: &str) -> bool {
-    matches!(value, "d" | "D" | "s" | "S" | "-" | "-1") || says(value, DEBITS)
+    matches!(value, "d" | "s" | "-" | "-1") || says(value, DEBITS)
 }
 
 fn doubt(name: &str, meaning: Meaning) -> Cause {
@@ -119,7 +124,7 @@ pub(super) fn shown(name: &str) -> String {
 fn meaning_of_words(name: &str) -> Option<Meaning> {
     let is_side = |word: Word| {
         word.is_in(SIDES)
-            || word.ends_with_any("side direction amountsign drcr debitcredit")
+            || word.ends_with_any(SIDE_ENDINGS)
                 && !word.is_in("inside outside beside aside upside downside redirection")
     };
     let next_words = words(name).map(Some).skip(1).chain([None]);
@@ -127,7 +132,7 @@ fn meaning_of_words(name: &str) -> Option<Meaning> {
         let is_followed_by = |list| next.is_some_and(|next| next.is_in(list));
         if word.is_in("subaccount") || word.is_in("sub") && is_followed_by("account acct") {
             return Some(Meaning::Account);
-        } else if is_side(word) && !is_followed_by(NO_SIDES) {
+        } else if is_side(word) || word.is_in(MAYBE_SIDES) && !is_followed_by(NO_SIDES) {
             return Some(Meaning::Side);
         } else if word.is_in("scale decimals exponent") {
             return Some(Meaning::Amount);
@@ -138,9 +143,9 @@ fn meaning_of_words(name: &str) -> Option<Meaning> {
     subject_of(name).is_some_and(is_void).then_some(Meaning::Deletion)
 }
 
-/// The last word that is not among [`FORMS`].
+/// The last word that is not among [`FORMS`], nor says by whom.
 fn subject_of(name: &str) -> Option<Word<'_>> {
-    words(name).filter(|word| !word.is_in(FORMS)).last()
+    words(name).take_while(|word| !word.is_in("by")).filter(|word| !word.is_in(FORMS)).last()
 }
 
 fn has_vague_word(name: &str) -> bool {
