@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use rootbook_io::{Disk, Host, Lane};
 use rootbook_protocol::{BatchNumber, Digest};
-use rootbook_store::{Document, History, HistoryError, HistoryStore, Kept, Name};
+use rootbook_store::{Document, History, HistoryError, Kept, Name};
 
 const FOLDER: &str = "papers";
 const WAITING: &str = "waiting-";
@@ -72,11 +72,18 @@ fn read_all(folder: &dyn Disk, prefix: &str) -> io::Result<Vec<Sheet>> {
 }
 
 /// For the read-only disk of a node that may never run again.
-pub async fn send_papers(data: &dyn Disk, store: &HistoryStore) -> Result<(), HistoryError> {
-    let copies = data.folder(FOLDER).and_then(|folder| read_all(&*folder, ""));
-    let copies = copies.inspect_err(|error| tracing::warn!("cannot read data/{FOLDER}: {error}"));
-    for copy in copies.unwrap_or_default() {
-        store.put_document(copy.kind, copy.number, copy.bytes).await?;
+pub async fn send_papers(data: &dyn Disk, kept: &Kept) -> Result<(), HistoryError> {
+    let read = |prefix| {
+        let copies = data.folder(FOLDER).and_then(|folder| read_all(&*folder, prefix));
+        let warn = |error: &_| tracing::warn!("cannot read data/{FOLDER}: {error}");
+        copies.inspect_err(warn).unwrap_or_default()
+    };
+    for copy in read("") {
+        kept.store.put_document(copy.kind, copy.number, copy.bytes).await?;
+    }
+    // As its next start would have.
+    for copy in read(WAITING) {
+        kept.store.put_edition(copy.kind, kept.last_batch().await?, copy.bytes).await?;
     }
     Ok(())
 }

@@ -53,7 +53,7 @@ impl Work {
             }
         }
         for source in &self.sources {
-            send_papers(&*source.data, &self.kept.store).await?;
+            send_papers(&*source.data, &self.kept).await?;
             for file in source.evidence() {
                 if let Some(file) = self.unless_unread(file) {
                     self.kept.store.put_evidence(&file).await?;

@@ -172,10 +172,10 @@ impl NewLedger<'_> {
         give_back_lost_pins(&history)
             .await
             .context("cannot give the store the pins that it lacks")?;
-        let store = history.current().await?.store;
+        let kept = history.current().await?;
         for folder in folders.iter().chain(&start.other_disk) {
             self.keep_pins(folder).await.context("cannot give the store the pins that it lacks")?;
-            send_papers(&ReadOnlyDisk::unlocked(&folder.data()), &store)
+            send_papers(&ReadOnlyDisk::unlocked(&folder.data()), &kept)
                 .await
                 .context("cannot give the store the rosters and trust files that it lacks")?;
         }

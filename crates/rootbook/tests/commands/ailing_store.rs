@@ -157,6 +157,33 @@ fn a_store_with_no_inodes_left_takes_a_shorter_retention() {
     expect_room_from_a_shorter_retention(&shell, &store);
 }
 
+/// A restore once sent only the files that had reached the store before.
+#[test]
+fn a_restore_gives_the_store_the_files_that_were_still_waiting_for_it() {
+    let shell = Shell::with_cluster(&format!("{ALONE} --anchor anchor"));
+    let node = shell.start("node c/ledger-1");
+    shell.wait_for_node("ledger-1", "ready", None);
+    eventually("the first files are stored", || papers_in(&shell).len() == 2);
+    fs::rename(shell.path("c/store"), shell.path("away")).unwrap();
+    enrol(&shell, "first");
+    let waiting = || {
+        let files = shell.list("c/ledger-1/data/papers").into_iter();
+        let trust = files.filter(|it| it.starts_with("waiting-forever+trust") && !it.contains('.'));
+        Vec::from_iter(trust.map(|file| file.rsplit('+').next().unwrap().to_owned()))
+    };
+    let stored = || {
+        let files = fs::read_dir(shell.path("away/forever/trust/000000/000/000")).unwrap();
+        Vec::from_iter(files.map(|file| file.unwrap().file_name().into_string().unwrap()))
+    };
+    eventually("a new one waits", || waiting().iter().any(|digest| !stored().contains(digest)));
+    node.stop(Signal::TERM);
+    let digests = waiting();
+    fs::rename(shell.path("away"), shell.path("c/store")).unwrap();
+    shell.run("restore -c c --absent first").succeeds();
+    let found = papers_in(&shell);
+    assert!(digests.iter().all(|it| found.iter().any(|paper| paper.ends_with(it))), "{found:?}");
+}
+
 #[test]
 fn a_refill_and_a_restore_give_the_store_the_files_that_only_a_disk_has() {
     for command in ["anchor found -c c --lost", "restore -c c --absent first"] {
