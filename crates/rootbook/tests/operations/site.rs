@@ -171,9 +171,11 @@ impl Site {
     pub fn lose_last_batches(&self) {
         for name in ["prover-1", "prover-2", "auditor-1"] {
             let folder = self.shell.path(&format!("c/{name}/data/last-batches"));
-            // A file in its place, since a running node may be about to write there.
+            // A node exits if it meets a folder that was removed. It gets a file in its place, since it
+            // may be about to write there.
             eventually("the folder is gone", || {
-                let _if_it_had_any = fs::remove_dir_all(&folder);
+                let aside = tempfile::tempdir_in(self.shell.path(".")).unwrap().keep();
+                let _if_it_had_any = fs::rename(&folder, aside);
                 !folder.parent().unwrap().exists() || fs::write(&folder, "").is_ok()
             });
         }
