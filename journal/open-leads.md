@@ -163,7 +163,6 @@ These were read in the code, unless they say that they were seen.
 | `restore` from a copy of `c` from before a `move` keeps that node's old `listen`. | Read. |
 | `remove` after an interrupted `add` may lose to that `add`, which lands later. | Read. |
 | `limits --approvals` sorts by each leader's clock, so a withdrawal may be listed after a later approval. | Read. |
-| `links --last` gives a longer time with no word of a proof server of 0.4.0, which then honours ended links. | Seen. |
 | A proof server does not repeat a failed save of the links' keys until they change. | Read. |
 | One `restore` took over 150 s, at a load of over 400 on a stalled disk. | Seen once. |
 
