@@ -26,6 +26,19 @@ To fit 2.7 s at 1.5 s a read, three more things had to change:
 
 Nothing here bears on safety. A look still counts only for requests that came before it, and a lease lasts 10 s from the first of its reads.
 
+## Behind the balancers
+
+These ran for 20 s behind the settings of 0.4.0, without TLS: two proof servers, three ledger nodes, and a MinIO behind a proxy that adds the delay. All shared three cores of a busy machine, with a development build. Each had 16,000 proofs at 800 a second, and none was wrong.
+
+| Balancer | Each request to the bucket | Stale | Failed | p50 / p99, ms | Reads of the anchor a second |
+|---|--:|--:|--:|--:|--:|
+| HAProxy | 600 ms | 0 | 0 | 743 / 1,053 | 111 |
+| nginx | 600 ms | 0 | 0 | 695 / 884 | 107 |
+| HAProxy | 1,500 ms | All | 0 | 4 / 95 | 89 |
+| HAProxy, with 300 places a server | 600 ms | 8,292 | 0 | 138 / 1,062 | 102 |
+
+At 3,000 a second those cores lost proofs with or without a delay, so that shows nothing. **20,000 a second was not run.** The last row stands in for it, with places scaled down.
+
 ## What is left
 
 - A proxy that is not declared, as one on loopback need not be, gets waits of up to 2.7 s. Set `behind_proxy`.

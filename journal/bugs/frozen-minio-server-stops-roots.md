@@ -47,11 +47,13 @@ These are from two runs with the fourth server frozen, on a busy machine, with a
 | Killing the server | Roots were back within 10 s, [unless the nodes were calling it](crashed-minio-server-stops-roots-for-minutes.md). |
 
 **Test** `crates/objects/tests/stores/frozen_server.rs`, with a proxy that counts and delays GETs. The suite freezes no server.
+`roots_go_on_beside_proofs_on_a_minio_of_four` passes. The heavier script of that bug could not tell on three busy cores: 5 of 40 roots were late, against 15 without this change, and 2 with no proofs.
 
 **Cost** About 1 kB more for each slot. MinIO does not encrypt metadata, and its audit log has it, so a slot's hashes, ids and note are there in the clear. A slot has no account or amount.
 
 **What is left**
 
 - A node confirms `stored` by several GETs in turn, so that lags while the server is frozen, and the nodes keep their deltas meanwhile. Packing and proofs of the past need GETs too.
+  `HistoryStore::has` reads one byte, and could ask for none, which a bucket could answer by HEAD. That was not tried, and the caches and relays on its way must be checked with it.
 - A slot with a note of over some hundred bytes that do not deflate needs a GET by every node but its writer. So do slots of earlier releases. A new leader then waits 30 s, and a GET that meets an untagged slot holds up its tag. That was not run.
 - A proxy that hides MinIO's headers gets GETs, as before.
