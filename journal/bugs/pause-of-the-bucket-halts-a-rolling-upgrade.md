@@ -1,6 +1,6 @@
 # A pause of the bucket halts every old ledger node in a rolling upgrade
 
-**Status:** fixed
+**Status:** fixed for a pause of the bucket. A restart of the old nodes can still do the same.
 
 **Found by** a model that tested backups, restores and upgrades.
 
@@ -16,4 +16,7 @@
 
 **Cost** An election may take 700 ms longer while the log is of the older format and most voters are not known to be new. That includes the first start after all were upgraded at once.
 
-**What is left** Once most voters are new, one of them may take the lead after any fault, and the rest then halt until they are upgraded. 0.4.0 itself keeps the fault, so go from `76499c28` straight to this release.
+**What is left** A model that tested this fix found that the last resort is itself a halt. If no old node leads for 700 ms, as when both restart, the one new node wins, and its first command halts them. Only upgrading them all brings batches back. Nothing is lost.
+A leader whose entries would halt most voters should log only its empty first entry, which levels their logs, and then hand over. That has not been tried. Never standing is not enough, since it may have the longest log.
+
+Once most voters are new, one of them may take the lead after any fault, and the rest then halt until they are upgraded. 0.4.0 itself keeps the fault, so go from `76499c28` straight to this release.
