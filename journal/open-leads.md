@@ -112,7 +112,6 @@ These were read in the code, unless they say that they were seen.
 - A stand-in for lost editions redoes no new run, which may then be swept. It can also revive an ended pin that has no snapshot.
 - A put-back that loses only older packs of cosignatures is noticed after up to 600 s.
 - `backup` drops `--drop-older` after its first pass, even if that fails.
-- A roster or trust file that was replaced before the store ever had it is stored only by a running node, so a restore drops it.
 - A failed sync can leave a draft for good.
 - Without `MINIO_FS_OSYNC=on`, a power cut just after `stored` took that batch's object, which is not tagged, and the running ledger put it back within 8 s. Seen four times of four. It was not tried with the ledger's disks lost too.
 - A backup's warning calls a shortened pin unpinned. Seen.
@@ -164,6 +163,10 @@ These were read in the code, unless they say that they were seen.
 | `remove` after an interrupted `add` may lose to that `add`, which lands later. | Read. |
 | `limits --approvals` sorts by each leader's clock, so a withdrawal may be listed after a later approval. | Read. |
 | A proof server does not repeat a failed save of the links' keys until they change. | Read. |
+| A full ledger node gives up its log on others' word that they hold a position, which a node that has only copied a checkpoint can give. So a batch could be left on one disk. It takes a node that was down past the purge too. | Read, in `raft`'s `full_disk.rs`. |
+| Giving up that log needs one free block, for the checkpoint's draft. | Read. There was always room in the runs. |
+| A row of totals in a file of limits becomes the asset `TOTAL`. | Seen. |
+| The simulator now always has a small `backlog_entries`, so it never runs the default. | Read. |
 | One `restore` took over 150 s, at a load of over 400 on a stalled disk. | Seen once. |
 
 ## Behind the changed checks

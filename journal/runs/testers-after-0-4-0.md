@@ -68,3 +68,17 @@ It found eight faults in [the first fix of links' ages](../link-ages.md), of whi
 | PostgreSQL's guard on committed changes, and `mend` at a limit | Each change was refused, and `mend` went on once it was approved. |
 
 It did not reach rosters after `restore`, or the page.
+
+### The tester of the log and the limits
+
+It found two gaps in the fix for spare columns and files of limits, and none in the fixes for nodes that are behind.
+
+| Ran | Held |
+|---|---|
+| Two recorded runs with a backlog of two entries, and 104 faults of ledger nodes in 396 batches | No violation. The same seed of one, at a load of 190, missed one recovery of 45 s while MinIO timed out. That looks like overload, and no control ran. |
+| A full disk that gives up its backlog, with kills, and beside nodes of 0.4.0 | All eight became level. |
+| A restart of every node with 300 batches past the checkpoint | All nine went on. |
+| An emptied node on a thin line | It was ready in 23 s, or in 59 and 71 s with the store killed or frozen. |
+| New limits while two or three nodes were down | All eight deposits were rejected. |
+
+It did not reach learners, dropped slots, emptied workers, a store that lacks the deltas, or power cuts while a backlog is given up.
