@@ -82,3 +82,18 @@ It found two gaps in the fix for spare columns and files of limits, and none in 
 | New limits while two or three nodes were down | All eight deposits were rejected. |
 
 It did not reach learners, dropped slots, emptied workers, a store that lacks the deltas, or power cuts while a backlog is given up.
+
+### The tester of recovery and upgrades
+
+It found that a restart can still halt old ledger nodes beside one upgraded follower, and that `pins` missed a lost asset list.
+
+| Ran | Held |
+|---|---|
+| Four rolling upgrades from `76499c28` and one from 0.4.0, each under load with six faults and a going back | All finished. |
+| Five put-backs of a store and one of a backup in mid-sweep | Only a small block's part stayed lost, in two runs, which a scrub can mend. |
+| A copied anchor under five sets of flags, `upgrade` and `restore` | No fork. |
+| The drill and `restore` in nine states of signers and kept folders | They agreed. |
+| An offline backup with one or none of three nodes up | It was refused, and passed with the right id. |
+| About 2,370 proofs with the anchor 0 to 30 s away | None was lost, and the slowest took 2.83 s. While it was slow, none was fresh at an old root. |
+
+It did not reach full or locked stores in a sweep, Kafka's notes through a restore, or upgrades from `19374bec`.
