@@ -167,7 +167,7 @@ These were read in the code, unless they say that they were seen.
 | Giving up that log needs one free block, for the checkpoint's draft. | Read. There was always room in the runs. |
 | A row of totals in a file of limits becomes the asset `TOTAL`. | Seen. |
 | The simulator now always has a small `backlog_entries`, so it never runs the default. | Read. |
-| Since [the fix for a slow anchor](waiting-for-a-slow-anchor.md), its script has still found `stale` answers in 4 of 11 runs. The script is `testing/known/admitted/slow-anchor-makes-a-level-server-say-stale.py` at `8fffa523`, with its control at 0.3 s and HEAD passed on. | Seen at a load of 90 to 300, which is not ruled out as the cause. |
+| `proofs-stop-roots-on-a-minio-of-four` had 5 of 40 roots late since slots are read by HEAD, and its control 2. | Seen on three busy cores, where the build before had 15. It needs a quiet machine. |
 | After a put-back in mid-sweep, a small block's part stayed lost until a scrub, and `check --store` exited 1 meanwhile. | Seen in two of six runs. |
 | One `restore` took over 150 s, at a load of over 400 on a stalled disk. | Seen once. |
 
