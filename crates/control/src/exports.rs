@@ -54,6 +54,7 @@ impl Control {
             exchange.write_roster(&edition)?;
         }
         exchange.export_authorities(&in_force)?;
+        self.drop_retired_authority(&in_force.authorities)?;
         // The record of an `add` that was not confirmed may have reached the anchor all the same.
         for (member, folder) in self.members_here(newest.roster())? {
             if folder.has(folder::CONFIG)? && !folder.has(folder::ROSTER)? {
@@ -108,6 +109,7 @@ impl Control {
 
     /// All that is in no member's folder.
     fn write_top(&self, record: &ControlRecord) -> Result<()> {
+        self.drop_retired_authority(&record.authorities)?;
         if self.folder(ADMIN).has(folder::KEY)? {
             self.folder(ADMIN).export_authorities(record)?;
         }

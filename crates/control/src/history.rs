@@ -55,6 +55,13 @@ fn differences(before: &SignedRecord, after: &SignedRecord) -> Vec<String> {
     let new = after.record();
     let mut what = of_members(before.roster(), after.roster());
     what.extend(of_trust(&old.trust, &new.trust));
+    if let Some(next) = new.signing_key.filter(|it| old.signing_key != Some(*it)) {
+        let place = if next.is_in_hsm { "an HSM" } else { "files" };
+        what.push(format!(
+            "lets the ledger hand over to the key {}, which is in {place}",
+            next.key
+        ));
+    }
     if old.authorities != new.authorities {
         what.push("changes the authorities".into());
     }

@@ -43,4 +43,4 @@ pub use members::rosters::push;
 pub use members::seats::last_crowded_batch;
 pub use members::workers::{NewWorker, Split};
 pub use refused::Refused;
-pub use signers::{SignersEdit, make_signer};
+pub use signers::{SignersEdit, make_signer, read_proposal};

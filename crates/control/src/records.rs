@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
-use rootbook_admin::cluster::{AUTHORITY_KEY, EXCHANGE};
+use rootbook_admin::cluster::EXCHANGE;
 use rootbook_client::folder::{Records, SignedRoster};
 use rootbook_io::{Retry, reached};
 use rootbook_ledger::{AnchorError, Content};
@@ -44,6 +44,7 @@ impl Draft {
             && (&old.signers, old.needs_two) == (&new.signers, new.needs_two)
             && (old.links_last_ms, old.links_ended_ms) == (new.links_last_ms, new.links_ended_ms)
             && old.unmarked == new.unmarked
+            && old.signing_key == new.signing_key
             && new.order.is_none_or(|order| old.order == Some(order))
             && rules_of(Some(newest)) == self.rules)
     }
@@ -89,8 +90,18 @@ impl Control {
         self.until_logged().await
     }
 
-    /// It differs from the newest only in these two, and in the authorities.
+    /// It differs from the newest only in these two.
     pub(crate) fn draft(&self, roster: &Roster, trust: &Trust) -> Result<Draft> {
+        self.draft_under(self.authorities()?, roster, trust)
+    }
+
+    /// [`Self::draft`], with another `ca.pem`.
+    pub(crate) fn draft_under(
+        &self,
+        authorities: String,
+        roster: &Roster,
+        trust: &Trust,
+    ) -> Result<Draft> {
         let newest = self.records().newest()?;
         let before = newest.as_ref().map(SignedRecord::record);
         ensure!(
@@ -104,10 +115,7 @@ impl Control {
         } else {
             self.require_unrecorded_folder_current(roster, trust)?;
         }
-        let authorities = match before {
-            Some(record) => self.authorities_after(&record.authorities)?,
-            None => self.authorities_after(&self.folder(EXCHANGE).authorities()?)?,
-        };
+        let authority = self.last_authority_in(&authorities)?;
         let mut unmarked = self.unmarked()?;
         unmarked.retain(|key| trust.auditors.iter().any(|it| it.key == *key && it.is_withdrawn()));
         let record = ControlRecord {
@@ -115,12 +123,13 @@ impl Control {
             number: before.map_or(0, |it| it.number + 1),
             previous: newest.as_ref().map_or(Digest::ZERO, SignedRecord::digest),
             time_ms: self.platform().clock().unix_ms(),
-            roster_file: self.next_edition(&own, roster, trust)?.text,
+            roster_file: self.next_edition(&authority, &own, roster, trust)?.text,
             signers: self.signers_after(before, &authorities)?,
             authorities,
             trust: trust.clone(),
             unmarked,
             handover: None,
+            signing_key: before.and_then(|it| it.signing_key),
             order: None,
             links_last_ms: before.and_then(|it| it.links_last_ms),
             links_ended_ms: before.and_then(|it| it.links_ended_ms),
@@ -143,10 +152,8 @@ impl Control {
 
     pub(crate) fn sign(&self, Draft { record, rules }: Draft) -> Result<SignedRecord> {
         let mut signed = SignedRecord::new(record, rules, Digest(self.platform().random()))?;
-        for key in
-            [self.require_authority()?.key(AUTHORITY_KEY)?.seed(), self.authority()?.key().seed()]
-        {
-            signed = signed.signed_by(&SigningKey::from_seed(key));
+        for key in self.authority_keys()? {
+            signed = signed.signed_by(&SigningKey::from_seed(key.seed()));
         }
         let newest = self.records().newest()?;
         // Members that have no record yet hold the first against their own trust files.

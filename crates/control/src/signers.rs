@@ -27,6 +27,23 @@ pub fn make_signer(file: &Path, key: &NodeKey) -> Result<PublicKey> {
     files::replace(file, key.to_pem(), Readers::Owner).map(|()| PublicKey(key.public()))
 }
 
+/// The command that the second person is given so names the very change that it makes.
+fn file_name_of(proposal: &SignedRecord) -> String {
+    format!("proposal-{}-{}.json", proposal.number(), proposal.digest())
+}
+
+/// Fails unless the file has the proposal that it is named for.
+pub fn read_proposal(file: &Path) -> Result<SignedRecord> {
+    let proposal = files::parse(file, |text| SignedRecord::decode(text.as_bytes()))?;
+    ensure!(
+        file.file_name().is_some_and(|name| *name == *file_name_of(&proposal)),
+        "{} does not have the proposal that its name says. If you renamed it, give it back the name \
+         that its author's command printed. Otherwise have them run that command again",
+        file.display()
+    );
+    Ok(proposal)
+}
+
 fn own_key() -> Result<Option<SigningKey>> {
     let Some(file) = std::env::var_os(OWN_KEY).filter(|it| !it.is_empty()) else { return Ok(None) };
     let key = files::parse(file.as_ref(), NodeKey::from_pem).context(OWN_KEY)?;
@@ -116,7 +133,7 @@ impl Control {
             Ok(()) => Ok(signed),
             Err(ControlRefusal::Unsigned) => bail!(no_signer(&self.signers()?.0)),
             Err(ControlRefusal::NeedsSecondSigner { weakening }) => {
-                let proposal = self.top().file(&format!("proposal-{}.json", signed.number()));
+                let proposal = self.top().file(&file_name_of(&signed));
                 files::replace(&proposal, signed.encode(), Readers::Owner)?;
                 bail!(Refused::NeedsSecondSigner { weakening, proposal })
             }

@@ -43,6 +43,10 @@ pub struct ControlRecord {
     /// In a record that lists a new signing key: the header by which the one before handed over to it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub handover: Option<SignedHeader>,
+    /// The only key to which the ledger may hand over. It stays once that signs, so that no key from
+    /// before it can be named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signing_key: Option<OrderedKey>,
     /// What its authors are about to do to the history. No later record repeats it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<HistoryOrder>,
@@ -88,6 +92,15 @@ impl HistoryOrder {
     pub fn destroys(self) -> bool {
         matches!(self, Self::Unpin(_) | Self::KeepLess { .. })
     }
+}
+
+/// A signing key, as the signers have agreed to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderedKey {
+    /// That of its file.
+    pub number: usize,
+    pub key: PublicKey,
+    pub is_in_hsm: bool,
 }
 
 /// One key of a person. Keys that share a name count once.

@@ -3,27 +3,25 @@
 //!
 //! A server whose folder is not here makes its own next key, and is sent only a certificate.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rootbook_admin::addresses::parse_address;
-use rootbook_admin::cluster::{AUTHORITY_KEY, EXCHANGE};
+use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::own_keys::{Certificates, NextKeys};
 use rootbook_client::folder::SignedRoster;
 use rootbook_client::status::status;
 use rootbook_io::Retry;
 use rootbook_protocol::PublicKey;
-use rootbook_rpc::{Authority, CallError, Member, NodeKey, Role, Roster, Route, State, Transport};
+use rootbook_rpc::{CallError, Member, NodeKey, Role, Roster, Route, State, Transport};
 use serde::Serialize;
 
 use crate::files::Readers;
 use crate::folder::{self, Folder, NEXT_KEY};
 use crate::{Control, Refused, x509};
 
-pub(super) const NEXT_AUTHORITY_KEY: &str = "next-ca-key.pem";
 /// Several of a node's looks at its files.
 const RELOAD_PATIENCE: Duration = Duration::from_secs(5);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
@@ -42,29 +40,6 @@ pub struct Rotated {
 }
 
 impl Control {
-    /// The newest authority, which issues every certificate from the moment that it is added.
-    pub fn authority(&self) -> Result<Authority> {
-        let file = if self.has_next_authority()? { NEXT_AUTHORITY_KEY } else { AUTHORITY_KEY };
-        Ok(Authority::new(self.require_authority()?.key(file)?))
-    }
-
-    pub(crate) fn has_next_authority(&self) -> Result<bool> {
-        self.authority_folder()?.has(NEXT_AUTHORITY_KEY)
-    }
-
-    /// The next `ca.pem`, after one that has `listed`. The keys here decide, so a kill leaves no step half made.
-    pub(crate) fn authorities_after(&self, listed: &str) -> Result<String> {
-        let listed = x509::public_keys(listed).context("in ca.pem")?;
-        let present = Authority::new(self.require_authority()?.key(AUTHORITY_KEY)?);
-        let newest = self.authority()?;
-        let key_of = |authority: &Authority| PublicKey(authority.key().public());
-        let held = [key_of(&present), key_of(&newest)];
-        ensure!(listed.last().is_some_and(|last| held.contains(last)), Refused::OldAuthority);
-        // A copy from the middle of a change must not bring back an authority that was retired since.
-        let stays = held[0] != held[1] && listed.contains(&held[0]);
-        Ok(String::from_iter(stays.then(|| present.certificate_pem())) + &newest.certificate_pem())
-    }
-
     /// Gives each of `names` a next key, which the roster lists beside its own. With no names, that
     /// is every member but the auditors, whose keys also cosign.
     pub async fn add_certificates(
@@ -74,7 +49,7 @@ impl Control {
     ) -> Result<Rotated> {
         let _alone = self.begin_checked_change()?;
         let (mut roster, exchange) = (self.roster()?, self.folder(EXCHANGE));
-        let admin = self.require_authority()?;
+        self.require_signer()?;
         let edition = exchange.signed_roster()?;
         let eligible = roster.members().iter().filter(|member| !member.role.is_auditor());
         let eligible: Vec<_> = eligible.map(|member| member.name.clone()).collect();
@@ -95,23 +70,13 @@ impl Control {
                 "{name} has an old key still: run `certificates retire` first"
             );
         }
-        if with_authority {
-            // A copy of the folder may keep that file from the last change.
-            if self.next_key(&admin, NEXT_AUTHORITY_KEY)?.public()
-                == admin.key(AUTHORITY_KEY)?.public()
-            {
-                admin.write(
-                    NEXT_AUTHORITY_KEY,
-                    self.platform().new_key().to_pem(),
-                    Readers::Owner,
-                )?;
-            }
-        }
         for name in names {
             let next = self.next_key_of(name, &roster, self.unused_key(&edition, name)?).await?;
             roster.set_second_key(name, next)?;
         }
-        self.publish(&roster, &self.trust()?).await?;
+        let authorities =
+            if with_authority { self.with_next_authority()? } else { self.authorities()? };
+        self.enact(self.draft_under(authorities, &roster, &self.trust()?)?).await?;
         self.rotated(&roster, Vec::new())
     }
 
@@ -238,9 +203,8 @@ impl Control {
     ) -> Result<Certificates> {
         let authority = self.authority()?;
         let certify = |key| anyhow::Ok(authority.certify(&member.name, &hosts(member)?, key)?);
-        let old = Authority::new(self.require_authority()?.key(AUTHORITY_KEY)?);
-        let old = x509::first(&old.certificate_pem())?.issuer;
-        let is_replaced = self.has_next_authority()?;
+        let old = x509::first(&self.authorities()?)?.issuer;
+        let is_replaced = self.is_authority_changing()?;
         let public_port = public_port.filter(|(_, issuer)| is_replaced && *issuer == old);
         Ok(Certificates {
             member: certify(key)?,
@@ -305,9 +269,8 @@ impl Control {
         for Member { name, .. } in old.members().iter().filter(|it| it.role.is_auditor()) {
             old.second_key(name).map_or(Ok(()), |key| roster.set_second_key(name, key))?;
         }
-        if self.has_next_authority()? {
-            trial.authority_pem = self.authority()?.certificate_pem();
-        }
+        let newest = self.authority()?.certificate_pem();
+        trial.authority_pem.clone_from(&newest);
         let transport =
             self.platform().transport(EXCHANGE, &trial, exchange.as_dialled(&roster)?)?;
         let unchecked = self.until_answered(&transport, listeners(&roster).collect()).await;
@@ -316,11 +279,7 @@ impl Control {
 
         self.require_most_checked(&old, &unchecked)?;
         let rotated = self.rotated(&old, unchecked)?;
-        if self.has_next_authority()? {
-            let admin = self.require_authority()?;
-            fs::rename(admin.file(NEXT_AUTHORITY_KEY), admin.file(AUTHORITY_KEY))?;
-        }
-        self.publish(&roster, &self.trust()?).await?;
+        self.enact(self.draft_under(newest, &roster, &self.trust()?)?).await?;
         Ok(rotated)
     }
 
@@ -432,7 +391,7 @@ impl Control {
 
     fn rotated(&self, roster: &Roster, unchecked: Vec<String>) -> Result<Rotated> {
         let members = changing(roster).map(|member| member.name.clone()).collect();
-        Ok(Rotated { members, authority: self.has_next_authority()?, unchecked })
+        Ok(Rotated { members, authority: self.is_authority_changing()?, unchecked })
     }
 }
 

@@ -1,5 +1,6 @@
 //! Makes and replaces the cluster's keys.
 
+mod authority;
 pub(crate) mod certificates;
 pub(crate) mod earlier_trust;
 pub(crate) mod issuing;

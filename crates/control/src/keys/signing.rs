@@ -13,7 +13,7 @@ use rootbook_io::Retry;
 use rootbook_ledger::Status;
 use rootbook_protocol::{BatchNumber, Encoded, LedgerKey, PublicKey, SignedHeader, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
-use rootbook_rpc::{Peer, Role, Route};
+use rootbook_rpc::{OrderedKey, Peer, Role, Route};
 use rootbook_signer::Signer;
 use rootbook_store::Document;
 use tokio::time::timeout;
@@ -67,7 +67,8 @@ impl Control {
     }
 
     async fn add_key(&self, place: KeyPlace, replaces: bool) -> Result<NextKey> {
-        let _alone = self.begin_change()?;
+        let _alone = self.begin_checked_change()?;
+        self.require_signer()?;
         let trust = self.trust()?;
         let (number, newest) = self.newest_signing_key()?;
         self.require_all_keys_known().await?;
@@ -83,7 +84,7 @@ impl Control {
             let key = place.make(self.platform(), Some(&newest))?;
             let is_new = trust.ledger_keys.iter().all(|known| known.key != key.public());
             ensure!(is_new, "the ledger has had the key {} already", key.public());
-            (number + 1, key)
+            (self.ordered_key()?.map_or(number, |it| it.number.max(number)) + 1, key)
         } else {
             let handovers = self.handovers(newest.public()).await;
             let handovers =
@@ -98,6 +99,7 @@ impl Control {
         };
         let spare = self.folder(if self.exchange_signs()? { EXCHANGE } else { OFFLINE }).made()?;
         let file = spare.write_signing_key(number, &key)?;
+        self.order_key(number, &key).await?;
         for node in self.roster()?.with_role(Role::Ledger).map(|node| self.folder(&node.name)) {
             if node.is_there()? {
                 node.write_signing_key(number, &key)?;
@@ -105,6 +107,29 @@ impl Control {
         }
         let lacking = self.deliver_signing_key().await?;
         Ok(NextKey { key: key.public(), file, is_new: is_listed || replaces, lacking })
+    }
+
+    fn ordered_key(&self) -> Result<Option<OrderedKey>> {
+        Ok(self.records().newest()?.and_then(|it| it.record().signing_key))
+    }
+
+    /// Has a record name it, unless one does. Until then its file counts for nothing.
+    async fn order_key(&self, number: usize, key: &Signer) -> Result<()> {
+        let wanted = OrderedKey { number, key: key.public(), is_in_hsm: key.is_in_hsm() };
+        match self.ordered_key()? {
+            Some(ordered) if ordered == wanted => return Ok(()),
+            Some(ordered) => ensure!(
+                ordered.number < number,
+                "this copy of the cluster folder is out of date: the control record names the \
+                 signing key {}. Use the newest copy, or copy a ledger node's signing keys to {OFFLINE}/",
+                ordered.key
+            ),
+            None => {}
+        }
+        self.require_all_keys_known().await?;
+        let mut draft = self.draft(&self.roster()?, &self.trust()?)?;
+        draft.record.signing_key = Some(wanted);
+        self.enact(draft).await
     }
 
     /// Only the leader knows whether a handover is due. It then refuses a change to the key in force,
@@ -153,6 +178,8 @@ impl Control {
             self.add_signing_key(place).await?;
         } else {
             place.require_fit(&newest)?;
+            let _alone = self.begin_change()?;
+            self.order_newest_key().await?;
         }
         let mut retry = Retry::every(RETRY_PAUSE).within(patience);
         let key = loop {
@@ -199,14 +226,33 @@ impl Control {
         Ok(())
     }
 
+    /// For a key whose `add` was cut short, or was made by an earlier release.
+    async fn order_newest_key(&self) -> Result<()> {
+        let (number, key) = self.newest_signing_key()?;
+        let is_made = self.handovers(key.public()).await;
+        match is_made.is_ok_and(|all| handover_to(key.public(), &all).is_some()) {
+            true => Ok(()),
+            false => self.order_key(number, &key).await,
+        }
+    }
+
     /// Has the next header hand over to the newest key. The ledger refuses if any node lacks it.
     pub async fn use_signing_key(&self) -> Result<(PublicKey, Handover)> {
+        self.catch_up().await?;
         let key = self.newest_signing_key()?.1.public();
         let trust = self.trust()?;
         let is_new =
             trust.ledger_keys.iter().any(|known| known.key != key && known.last_batch.is_none());
         let is_made = self.handovers(key).await.is_ok_and(|all| handover_to(key, &all).is_some());
         if is_new && !is_made {
+            if self.ordered_key()?.is_none_or(|it| it.key != key) {
+                let order = async |it: &Self| {
+                    let _alone = it.begin_change()?;
+                    it.order_newest_key().await
+                };
+                self.change(order).await?;
+            }
+            self.spread().await?;
             self.deliver_signing_key().await?;
         }
         self.admin_submitter()?.change_signing_key(key).await?;

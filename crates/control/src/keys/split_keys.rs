@@ -10,7 +10,7 @@ use rootbook_rpc::{ADMIN, BACKUP, MONITOR, Role, Roster};
 use crate::Control;
 use crate::files::{self, Readers};
 use crate::folder;
-use crate::keys::certificates::NEXT_AUTHORITY_KEY;
+use crate::keys::authority::NEXT_AUTHORITY_KEY;
 
 impl Control {
     /// Writes `admin/`, `monitor/`, `backup/` and `issuer/`, and moves the authority's key and the

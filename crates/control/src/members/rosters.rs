@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::join_all;
 use rootbook_admin::cluster::EXCHANGE;
 use rootbook_client::folder::SignedRoster;
 use rootbook_protocol::{SignedHeader, Trust};
-use rootbook_rpc::{CallError, Member, Peer, Roster, Route, StatusCode, Transport};
+use rootbook_rpc::{Authority, CallError, Member, Peer, Roster, Route, StatusCode, Transport};
 use rootbook_signer::Signer;
 
 use crate::Control;
@@ -43,7 +43,8 @@ impl Control {
     pub(crate) async fn announce(&self, roster: &Roster, coming: &Trust) -> Result<()> {
         let mut draft = self.draft(roster, &self.trust()?)?;
         let own = self.folder(EXCHANGE).signed_roster()?;
-        draft.record.roster_file = self.next_edition(&own, roster, coming)?.text;
+        draft.record.roster_file =
+            self.next_edition(&self.authority()?, &own, roster, coming)?.text;
         self.enact(draft).await
     }
 
@@ -54,7 +55,8 @@ impl Control {
         let mut draft = self.draft(roster, &trust)?;
         let own = self.folder(EXCHANGE).signed_roster()?;
         let number = edition_for_new_log(own.number, last_batch_ms, draft.record.time_ms);
-        draft.record.roster_file = self.sign_after(&own, number, roster, &trust)?.text;
+        draft.record.roster_file =
+            self.sign_after(&self.authority()?, &own, number, roster, &trust)?.text;
         self.enact_anew(draft).await
     }
 
@@ -68,30 +70,32 @@ impl Control {
     ) -> Result<()> {
         let own = self.folder(EXCHANGE).signed_roster()?.listing_retired_keys(trust, in_force)?;
         let mut draft = self.draft(&own.roster, trust)?;
-        draft.record.roster_file = self.next_edition(&own, &own.roster, trust)?.text;
+        draft.record.roster_file =
+            self.next_edition(&self.authority()?, &own, &own.roster, trust)?.text;
         draft.record.handover = Some(handover);
         self.enact(draft).await
     }
 
+    /// `authority` is the newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
     pub(crate) fn next_edition(
         &self,
+        authority: &Authority,
         newest: &SignedRoster,
         roster: &Roster,
         trust: &Trust,
     ) -> Result<SignedRoster> {
         let number = next_edition(newest.number, self.platform().clock().unix_ms());
-        self.sign_after(newest, number, roster, trust)
+        self.sign_after(authority, newest, number, roster, trust)
     }
 
     fn sign_after(
         &self,
+        authority: &Authority,
         newest: &SignedRoster,
         number: u64,
         roster: &Roster,
         trust: &Trust,
     ) -> Result<SignedRoster> {
-        // The newest, so that whoever takes a roster with its certificates' keys has it in `ca.pem`.
-        let authority = self.authority().context("only the authority can sign a roster")?;
         let mut before = newest.clone();
         // An auditor that follows no records may be on the roster of a shut-out that lost to a rival.
         for shut_out in self.records().shut_outs() {

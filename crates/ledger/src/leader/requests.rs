@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use rootbook_protocol::Digest;
+use rootbook_protocol::{Digest, PublicKey};
 use rootbook_raft::Term;
 use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
 use rootbook_submit::api::{
@@ -224,6 +224,20 @@ pub async fn raise_max_rows(node: &Node, asked: MaxRows) -> Result<Response, Ref
     }
 }
 
+/// While the authority signs records, its key may also begin a change that no record names.
+fn require_ordered_key(node: &Node, key: PublicKey) -> Result<(), Refusal> {
+    let Some(newest) = node.transport.record_sync().newest() else { return Ok(()) };
+    let is_ordered = match newest.record().signing_key {
+        Some(ordered) => {
+            let held = node.keys.with_id(key.id());
+            ordered.key == key && held.is_none_or(|it| it.is_in_hsm() == ordered.is_in_hsm)
+        }
+        None => newest.lets_authority_sign(),
+    };
+    let refusal = || Refusal::forbidden("the newest control record does not order that key");
+    is_ordered.then_some(()).ok_or_else(refusal)
+}
+
 /// A node without the chain's key can publish only after a peer has, so each is asked first.
 pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Response, Refusal> {
     let (leader, _) = node.require_leader()?;
@@ -236,6 +250,9 @@ pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Res
     let handovers = node.history.archive.handovers().await.map_err(Refusal::unavailable)?;
     if handovers.iter().any(|handover| handover.header.key_id == key.id()) {
         return Err(Refusal::new(StatusCode::CONFLICT, "that key has been retired"));
+    }
+    if view.state.next_key != key {
+        require_ordered_key(node, key)?;
     }
     let holds_key = |name: String| async move {
         let status = node.transport.peer(&name).get(Route::Status.path()).json::<Status>().await;

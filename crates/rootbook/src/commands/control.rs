@@ -6,8 +6,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand, value_parser};
 use rootbook_admin::read_trust;
-use rootbook_control::{Change, SignersEdit, make_signer};
-use rootbook_rpc::{NodeKey, SignedRecord, Signer};
+use rootbook_control::{Change, SignersEdit, make_signer, read_proposal};
+use rootbook_rpc::{NodeKey, Signer};
 use serde_json::json;
 
 use super::ClusterFlag;
@@ -57,8 +57,8 @@ pub struct Signers {
     /// A person, or `admin` for the key in admin/
     #[arg(long, value_name = "NAME")]
     remove: Vec<String>,
-    /// How many it takes to lower a demand, enrol a cosigner, loosen a limit, unpin, cut the retention or
-    /// change the signers. With 2, `admin` signs no more
+    /// How many it takes to lower a demand, enrol a cosigner, loosen a limit, unpin, cut the retention, or
+    /// change the signing key or the signers. With 2, `admin` signs no more
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=2))]
     need: Option<u8>,
 }
@@ -72,7 +72,7 @@ fn signer(text: &str) -> Result<Signer> {
 pub struct Sign {
     #[command(flatten)]
     cluster: ClusterFlag,
-    /// The file that the first person's command left
+    /// The file that the first person's command left, under the name that it gave
     proposal: PathBuf,
     /// Only say what it would do
     #[arg(long)]
@@ -100,10 +100,7 @@ impl Control {
             }
             Self::Signers(signers) => signers.run(output).await,
             Self::Sign(Sign { cluster, proposal, show }) => {
-                let read = std::fs::read(&proposal).map_err(anyhow::Error::from);
-                let record = read.and_then(|bytes| Ok(SignedRecord::decode(&bytes)?));
-                let record =
-                    record.with_context(|| format!("cannot use {}", proposal.display()))?;
+                let record = read_proposal(&proposal)?;
                 let cluster = cluster.control()?;
                 let change = match show {
                     true => cluster.catch_up().await.and_then(|()| cluster.describe(&record))?,
@@ -137,7 +134,10 @@ impl Signers {
         let (signers, needs_two) = cluster.control()?.signers()?;
         let need = 1 + u8::from(needs_two);
         let lines = String::from_iter(signers.iter().map(|it| format!("{} {}\n", it.key, it.name)));
-        let text = format!("{lines}It takes {need} of them to weaken the cluster.");
+        let text = format!(
+            "{lines}It takes {need} of them to weaken the cluster. Keep a signer's key where it \
+             outlives this site: `restore` needs one."
+        );
         output.print(json!({ "signers": signers, "need": need }), text)
     }
 }

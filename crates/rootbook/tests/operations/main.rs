@@ -28,6 +28,7 @@ mod keepers;
 mod killed_replacements;
 mod known_later;
 mod leaked_keys;
+mod leftovers;
 mod lost_files;
 mod lost_history;
 mod lost_majority;

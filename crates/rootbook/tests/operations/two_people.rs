@@ -13,12 +13,12 @@ use crate::rosters::copy_without_nodes;
 use crate::shell::{Ran, eventually, own_ports};
 use crate::site::{SMALL, Site};
 
-fn run_as(site: &mut Site, person: &str, line: &str) -> Ran {
+pub fn run_as(site: &mut Site, person: &str, line: &str) -> Ran {
     site.shell.set_variables(vec![("ROOTBOOK_SIGNER".into(), person.into())]);
     site.shell.run(&format!("{line} -c c"))
 }
 
-fn require_two(site: &mut Site) {
+pub fn require_two(site: &mut Site) {
     for name in ["ann", "bo"] {
         let key = site.shell.run(&format!("control keygen {name} --json")).json(0)["key"].clone();
         let add = format!("control signers --add {name}={}", key.as_str().unwrap());
@@ -28,10 +28,11 @@ fn require_two(site: &mut Site) {
 }
 
 /// Gives the proposal's file.
-fn propose(site: &mut Site, line: &str) -> String {
-    let due = Control::open(&site.shell.path("c")).unwrap().records().due().unwrap();
-    run_as(site, "ann", line).fails_with("takes a second person");
-    format!("c/proposal-{due}.json")
+pub fn propose(site: &mut Site, line: &str) -> String {
+    let ran = run_as(site, "ann", line);
+    let file = ran.stderr.split_whitespace().last().unwrap_or_default().to_owned();
+    ran.fails_with("takes a second person");
+    file
 }
 
 #[tokio::test]
@@ -51,7 +52,6 @@ async fn weakening_takes_two_and_revoking_one() {
         assert_eq!(refusal.and_then(|it| it.status()), Some(StatusCode::FORBIDDEN));
     }
     let overtaken = propose(&mut site, "control signers --need 1");
-    std::fs::rename(site.shell.path(&overtaken), site.shell.path("overtaken")).unwrap();
     let proposal = propose(&mut site, "retention --keep 30days");
     run_as(&mut site, "ann", &format!("control sign {proposal}")).fails_with("second person");
     assert!(run_as(&mut site, "", "retention --json").json(0)["keep_ms"].as_u64() > Some(1 << 37));
@@ -61,7 +61,8 @@ async fn weakening_takes_two_and_revoking_one() {
         (&json!(["ann", "bo"]), &json!(["cuts the retention to 30 days"]))
     );
     assert_eq!(run_as(&mut site, "", "retention --json").json(0)["keep_ms"], 30 * 86_400_000_u64);
-    run_as(&mut site, "bo", "control sign overtaken").fails_with("another change has come");
+    run_as(&mut site, "bo", &format!("control sign {overtaken}"))
+        .fails_with("another change has come");
 
     let key = site.shell.run("auditor keygen firm --name firm --json").json(0)["key"].clone();
     let enrol = format!("auditor enrol --name firm --require 4 --key {}", key.as_str().unwrap());
@@ -81,6 +82,45 @@ async fn weakening_takes_two_and_revoking_one() {
     assert_eq!(cluster.trust().unwrap().demand(), demanded);
     run_as(&mut site, "bo", &format!("control sign {proposal}")).succeeds();
     assert_eq!(site.shell.read("c/prover-1/trust.json"), site.shell.read("lower.json"));
+}
+
+/// Every proposal for one record once had the same name.
+#[test]
+fn the_second_person_signs_only_the_proposal_that_their_command_names() {
+    let mut site = Site::running(&format!("{SMALL} --ledgers 1"));
+    require_two(&mut site);
+    let first = propose(&mut site, "retention --keep 6years");
+    let text = site.shell.read(&first);
+    let later = propose(&mut site, "retention --keep 1day");
+    assert_eq!(site.shell.read(&first), text);
+
+    site.shell.write(&first, site.shell.read(&later));
+    run_as(&mut site, "bo", &format!("control sign {first}")).fails_with("that its name says");
+    site.shell.write(&first, text);
+    run_as(&mut site, "bo", &format!("control sign {first}")).succeeds();
+    assert!(run_as(&mut site, "", "retention --json").json(0)["keep_ms"].as_u64() > Some(1 << 37));
+}
+
+#[tokio::test]
+async fn the_ledger_hands_over_only_to_a_key_that_two_people_have_signed_for() {
+    let mut site = Site::running(&format!("{SMALL} --ledgers 1"));
+    require_two(&mut site);
+    run_as(&mut site, "", "signing-key add").fails_with("ROOTBOOK_SIGNER");
+    let proposal = propose(&mut site, "signing-key add");
+    run_as(&mut site, "", "signing-key use").fails_with("ROOTBOOK_SIGNER");
+    run_as(&mut site, "ann", "signing-key change").fails_with("takes a second person");
+
+    let cluster = Control::open(&site.shell.path("c")).unwrap();
+    let key = cluster.signing_keys().unwrap()[&2].public();
+    let refusal = cluster.admin_submitter().unwrap().change_signing_key(key).await.unwrap_err();
+    assert_eq!(refusal.status(), Some(StatusCode::FORBIDDEN));
+
+    let made = run_as(&mut site, "bo", &format!("control sign {proposal}")).succeeds();
+    assert!(made.contains(&format!("hand over to the key {key}, which is in files")), "{made}");
+    run_as(&mut site, "ann", "signing-key use").succeeds();
+    site.pay(2);
+    run_as(&mut site, "ann", "signing-key retire").succeeds();
+    assert_eq!(cluster.trust().unwrap().ledger_keys.last().unwrap().key, key);
 }
 
 /// A copy from before the signers once pinned with no record, which left the order to unpin the newest.

@@ -40,6 +40,8 @@ pub enum Weakening {
     AddsCosigner,
     #[error("changes who may sign, or how many must")]
     ChangesSigners,
+    #[error("changes the signing key")]
+    ChangesSigningKey,
     #[error("loosens the limits on batches")]
     LoosensRules,
     #[error("lets a new key approve batches that break the limits")]
@@ -154,6 +156,8 @@ impl SignedRecord {
         };
         if new.signers != old.signers || (old.needs_two && !new.needs_two) {
             Some(Weakening::ChangesSigners)
+        } else if new.signing_key.is_some() && new.signing_key != old.signing_key {
+            Some(Weakening::ChangesSigningKey)
         } else if new.order.is_some_and(HistoryOrder::destroys) {
             Some(Weakening::DestroysHistory)
         } else if new.links_last_ms.unwrap_or(u64::MAX) > old.links_last_ms.unwrap_or(u64::MAX)

@@ -5,8 +5,8 @@ use rootbook_protocol::{
 };
 use rootbook_rpc::ControlRefusal::*;
 use rootbook_rpc::{
-    BatchRules, ControlRecord, ControlRefusal, HistoryOrder, Member, Role, Roster, ShutOut,
-    SignedRecord, Signer, Weakening,
+    BatchRules, ControlRecord, ControlRefusal, HistoryOrder, Member, OrderedKey, Role, Roster,
+    ShutOut, SignedRecord, Signer, Weakening,
 };
 
 const ANN: u8 = 1;
@@ -31,6 +31,10 @@ fn auditor(name: &str, seed: u8) -> Auditor {
 
 fn signer(name: &str, seed: u8) -> Signer {
     Signer { name: name.into(), key: key(seed).public() }
+}
+
+fn ordered(seed: u8) -> OrderedKey {
+    OrderedKey { number: 2, key: key(seed).public(), is_in_hsm: false }
 }
 
 fn roster_of(name: &str, role: Role, seed: u8) -> String {
@@ -59,6 +63,7 @@ fn first(needs_two: bool) -> SignedRecord {
         trust,
         unmarked: Vec::new(),
         handover: None,
+        signing_key: None,
         order: None,
         links_last_ms: Some(60_000),
         links_ended_ms: Some(5),
@@ -104,8 +109,9 @@ fn only_a_record_that_has_ended_links_needs_version_2() {
 
 #[test]
 fn a_weakening_needs_two_people_once_that_is_set() {
-    let edits: [(Edit, Weakening); 13] = [
+    let edits: [(Edit, Weakening); 14] = [
         (|it| it.links_ended_ms = None, Weakening::ProlongsLinks),
+        (|it| it.signing_key = Some(ordered(STRANGER)), Weakening::ChangesSigningKey),
         (|it| it.links_last_ms = Some(60_001), Weakening::ProlongsLinks),
         (|it| it.links_last_ms = None, Weakening::ProlongsLinks),
         (|it| it.order = Some(HistoryOrder::Unpin(BatchNumber(3))), Weakening::DestroysHistory),
