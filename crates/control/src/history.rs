@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use rootbook_protocol::{Auditor, Digest, Form, Requirement, Trust};
-use rootbook_rpc::{HistoryOrder, Roster, SignedRecord};
+use rootbook_rpc::{HistoryOrder, Revocation, Roster, SignedRecord};
 use serde::Serialize;
 
 use crate::Control;
@@ -55,6 +55,16 @@ fn differences(before: &SignedRecord, after: &SignedRecord) -> Vec<String> {
     let new = after.record();
     let mut what = of_members(before.roster(), after.roster());
     what.extend(of_trust(&old.trust, &new.trust));
+    if let Some(Revocation { keys, was_stolen, require, successor, .. }) = &new.then_revokes {
+        let how = if *was_stolen { " as stolen" } else { "" };
+        what.extend(keys.iter().map(|key| {
+            let listed = old.trust.auditors.iter().find(|it| it.key == *key);
+            let name = listed.map_or("nobody", |it| &it.name);
+            format!("then revokes the key {key} of {name}{how}, after the newest batch")
+        }));
+        what.extend(successor.iter().map(|member| format!("then adds {}", member.name)));
+        what.extend(require.iter().map(|count| format!("then demands {count} cosigners")));
+    }
     if let Some(next) = new.signing_key.filter(|it| old.signing_key != Some(*it)) {
         let place = if next.is_in_hsm { "an HSM" } else { "files" };
         what.push(format!(

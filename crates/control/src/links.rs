@@ -58,7 +58,7 @@ impl Control {
             _ => {}
         }
         record.links_last_ms = last_ms;
-        self.enact(draft).await
+        self.enact_anew(draft).await
     }
 
     /// A slow clock would revive links, and a fast one end those that are yet to be issued.

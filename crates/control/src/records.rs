@@ -84,7 +84,7 @@ impl Control {
             let _alone = it.begin_change()?;
             let mut draft = it.draft(&it.roster()?, &it.trust()?)?;
             edit(&mut draft.rules)?;
-            it.enact(draft).await
+            it.enact_anew(draft).await
         };
         self.change(change).await?;
         self.until_logged().await
@@ -127,6 +127,8 @@ impl Control {
             signers: self.signers_after(before, &authorities)?,
             authorities,
             trust: trust.clone(),
+            other_groups: Vec::new(),
+            then_revokes: None,
             unmarked,
             handover: None,
             signing_key: before.and_then(|it| it.signing_key),
@@ -151,11 +153,11 @@ impl Control {
     }
 
     pub(crate) fn sign(&self, Draft { record, rules }: Draft) -> Result<SignedRecord> {
-        let mut signed = SignedRecord::new(record, rules, Digest(self.platform().random()))?;
+        let (newest, salt) = (self.records().newest()?, Digest(self.platform().random()));
+        let mut signed = SignedRecord::after(newest.as_ref(), record, rules, salt)?;
         for key in self.authority_keys()? {
             signed = signed.signed_by(&SigningKey::from_seed(key.seed()));
         }
-        let newest = self.records().newest()?;
         // Members that have no record yet hold the first against their own trust files.
         if newest.as_ref().is_none_or(|it| signed.new_ledger_key(&it.record().trust).is_some()) {
             for key in self.signing_keys().unwrap_or_default().values().rev().take(3) {
@@ -179,6 +181,8 @@ impl Control {
         self.enact_anew(draft).await
     }
 
+    /// Makes a record even if nothing changes, as a command that sets a value must. The record of an
+    /// interrupted one may yet reach the anchor, and only taking its number keeps it out.
     pub(crate) async fn enact_anew(&self, draft: Draft) -> Result<()> {
         if !self.names_an_anchor()? {
             return self.write_unrecorded(&draft.record);

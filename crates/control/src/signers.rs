@@ -95,7 +95,7 @@ impl Control {
             // Everybody who can make a change has that key too, and would count as two people.
             signers.retain(|signer| signer.name != ADMIN);
         }
-        self.enact(draft).await
+        self.enact_anew(draft).await
     }
 
     /// For a change that does something before it signs, and must be refused first.
@@ -113,15 +113,14 @@ impl Control {
         Ok(())
     }
 
-    /// For a change of several records, whose first must not come into force while its last is only proposed.
+    /// Such a change can name no batch as the last under the present terms, since those hold until it is signed.
     pub(crate) fn needs_second_signer(&self, roster: &Roster, trust: &Trust) -> Result<bool> {
         let Some(newest) = self.records().newest()?.filter(|it| it.record().needs_two) else {
             return Ok(false);
         };
         let draft = self.draft(roster, trust)?;
-        Ok(SignedRecord::new(draft.record, draft.rules, Digest::ZERO)?
-            .weakening_of(&newest)
-            .is_some())
+        let unsigned = SignedRecord::after(Some(&newest), draft.record, draft.rules, Digest::ZERO)?;
+        Ok(unsigned.weakening_of(&newest).is_some())
     }
 
     /// Fails unless it may then come next. One that lacks only a second signature is left in a file.
@@ -162,18 +161,22 @@ impl Control {
         let change = async |it: &Self| {
             let _alone = it.begin_change()?;
             it.describe(&proposal)?;
-            match it.records().get(number) {
-                Some(_) => Ok(()),
-                None => it.put_in_force(&it.signed_by_own_key(proposal)?).await,
+            if let Some(made) = it.records().get(number) {
+                return Ok(made);
             }
+            let signed = it.signed_by_own_key(proposal)?;
+            it.require_receipts_to_outlast(&signed).await?;
+            it.put_in_force(&signed).await.map(|()| signed)
         };
-        self.change(change).await?;
+        let (made, _) = self.change(change).await?;
+        let closed = self.close_proposal(&made).await;
+        closed
+            .context("the signed record is in force, and what follows it is not: run this again")?;
         let command = match order {
             Some(HistoryOrder::Unpin(batch)) => Some(Command::Release(batch)),
             Some(HistoryOrder::KeepLess { ms }) => Some(Command::Keep { ms }),
             _ => None,
         };
-        let made = self.records().get(number).context("its record has gone from this folder")?;
         if let Some(command) =
             command.filter(|_| self.records().due().is_ok_and(|due| due == number + 1))
         {

@@ -21,6 +21,9 @@ pub struct Auditor {
 /// With a number, a group that gives a key's first batch. Verifiers of 0.3.0 refuse a new field.
 const FROM_BATCH: &str = "from-batch-";
 const NEEDED_FROM: &str = "needed-from-batch-";
+/// As in `left-after-57-group-regulators`: earlier trust files that end by then have it in that group.
+const LEFT_AFTER: &str = "left-after-";
+const LEFT_GROUP: &str = "-group-";
 const MAX_FIRST_BATCH_DIGITS: u32 = 19;
 
 impl Auditor {
@@ -78,12 +81,59 @@ impl Auditor {
         self.groups.iter().filter_map(|group| EarlierTerm::in_group(group))
     }
 
+    /// The groups that it has left, each with the last batch for which it was in that.
+    pub fn left_groups(&self) -> impl Iterator<Item = (&str, BatchNumber)> {
+        self.groups.iter().filter_map(|group| left_in(group))
+    }
+
+    pub fn note_term(&mut self, term: &EarlierTerm) {
+        self.add_group(term.to_string());
+    }
+
+    pub fn note_left(&mut self, group: &str, last: BatchNumber) {
+        self.add_group(format!("{LEFT_AFTER}{last}{LEFT_GROUP}{group}"));
+    }
+
+    pub fn add_group(&mut self, group: String) {
+        if !self.groups.contains(&group) {
+            self.groups.push(group);
+        }
+    }
+
+    /// Those that say how earlier trust files counted it.
+    pub fn past_groups(&self) -> Vec<String> {
+        self.groups.iter().filter(|group| is_of_the_past(group)).cloned().collect()
+    }
+
+    /// Gives it those [past groups](Self::past_groups) in place of its own.
+    pub fn set_past_groups(&mut self, past: Vec<String>) {
+        if self.past_groups() != past {
+            self.groups.retain(|group| !is_of_the_past(group));
+            self.groups.extend(past);
+        }
+    }
+
+    /// Moves the end of each earlier term, and of its time in each group that it has left. `None` drops it.
+    pub fn move_past_ends(&mut self, moved: impl Fn(BatchNumber) -> Option<BatchNumber>) {
+        for group in std::mem::take(&mut self.groups) {
+            if let Some(term) = EarlierTerm::in_group(&group) {
+                if let Some(last) = moved(term.last) {
+                    self.note_term(&EarlierTerm { last, ..term });
+                }
+            } else if let Some((left, last)) = left_in(&group) {
+                moved(last).into_iter().for_each(|last| self.note_left(left, last));
+            } else {
+                self.groups.push(group);
+            }
+        }
+    }
+
     /// Its groups, but for those that say how it began or ended.
     pub fn plain_groups(&self) -> Vec<String> {
         let is_plain = |group: &&String| {
             batch_in(group, FROM_BATCH).is_none()
                 && batch_in(group, NEEDED_FROM).is_none()
-                && EarlierTerm::in_group(group).is_none()
+                && !is_of_the_past(group)
                 && *group != Self::RETIRED
         };
         self.groups.iter().filter(is_plain).cloned().collect()
@@ -105,6 +155,15 @@ impl Auditor {
         self.counts_at(batch)
             || (self.earliest_batch() <= batch && self.last_batch.is_none_or(|last| batch <= last))
     }
+}
+
+fn is_of_the_past(group: &str) -> bool {
+    EarlierTerm::in_group(group).is_some() || left_in(group).is_some()
+}
+
+fn left_in(group: &str) -> Option<(&str, BatchNumber)> {
+    let (last, left) = group.strip_prefix(LEFT_AFTER)?.split_once(LEFT_GROUP)?;
+    Some((left, last.parse().ok()?))
 }
 
 fn group_with(prefix: &str, batch: BatchNumber) -> String {

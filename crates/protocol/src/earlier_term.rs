@@ -15,6 +15,10 @@ pub struct EarlierTerm {
 }
 
 impl EarlierTerm {
+    /// The end of terms that two people have agreed to replace, until the next record says at which
+    /// batch they did.
+    pub const OPEN: BatchNumber = BatchNumber::MAX;
+
     pub(crate) fn in_group(group: &str) -> Option<Self> {
         let (first, rest) = group.strip_prefix("counted-")?.split_once("-to-")?;
         let (last, require) = rest.split_once("-toward-")?;

@@ -3,6 +3,7 @@
 //! Each names the one before it, and is signed by those whom that one allows. So whoever believes one
 //! can check the next with no other word. `journal/control-record.md` has the design.
 
+mod past_terms;
 mod shut_out;
 mod succession;
 
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::shut_out::ShutOut;
 pub use self::succession::{ControlRefusal, Weakening};
-use crate::{ADMIN, BatchRules, Roster};
+use crate::{ADMIN, BatchRules, Member, Roster};
 
 /// All else that a signing key signs begins with `RB`, and an authority's certificates with 0x30.
 const PURPOSE: &[u8] = b"rootbook control record\0";
@@ -36,6 +37,14 @@ pub struct ControlRecord {
     pub authorities: String,
     /// With the retired signing keys.
     pub trust: Trust,
+    /// Auditors' groups that differ between two readings of `trust`. Members of 0.4.0 take any new earlier
+    /// term for a weakening. So in the text `trust` has the groups that those will pass, and this the true
+    /// ones. In memory they are swapped. [`SignedRecord::after`] sets it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_groups: Vec<(PublicKey, Vec<String>)>,
+    /// What its second signer does next. No later record repeats it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub then_revokes: Option<Revocation>,
     /// Auditors' keys that were revoked before record 0, with no word since on whether they leaked.
     /// They count as stolen, and are the only ones that a later record may call not stolen.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -71,9 +80,11 @@ pub struct ControlRecord {
 impl ControlRecord {
     pub const VERSION: u32 = 2;
 
-    /// Commands of 0.4.0 may follow a record, unless they would drop the end of links from it.
+    /// Commands of 0.4.0 may follow a record, unless they would drop the end of links or past terms from it.
     fn with_lowest_version(self) -> Self {
-        let needs_newest = self.version != Self::VERSION || self.links_ended_ms.is_some();
+        let needs_newest = self.version != Self::VERSION
+            || self.links_ended_ms.is_some()
+            || !self.other_groups.is_empty();
         Self { version: if needs_newest { self.version } else { 1 }, ..self }
     }
 }
@@ -92,6 +103,18 @@ impl HistoryOrder {
     pub fn destroys(self) -> bool {
         matches!(self, Self::Unpin(_) | Self::KeepLess { .. })
     }
+}
+
+/// A revocation that names no batch, since the keys go on cosigning until a second person has signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// As its author gave it.
+    pub name: String,
+    pub keys: Vec<PublicKey>,
+    pub was_stolen: bool,
+    pub require: Option<usize>,
+    /// The trust file lists it already, and the roster does not.
+    pub successor: Option<Member>,
 }
 
 /// A signing key, as the signers have agreed to it.
@@ -167,7 +190,7 @@ impl SignedRecord {
     ) -> Result<Self, UnreadableRecord> {
         let rules = serde_json::to_string(&SaltedRules { salt, rules })?;
         let record = ControlRecord { rules: Digest::of(rules.as_bytes()), ..record };
-        let record = serde_json::to_string(&record.with_lowest_version())?;
+        let record = serde_json::to_string(&record.with_lowest_version().with_groups_swapped())?;
         let unsigned: Self =
             Envelope { record, signatures: Vec::new(), rules: Some(rules) }.try_into()?;
         match unsigned.encode().len() + 256 * Self::MAX_SIGNATURES {
@@ -260,7 +283,7 @@ impl TryFrom<Envelope> for SignedRecord {
         if let Some((key, _)) = signatures.iter().find(is_false) {
             return Err(UnreadableRecord::BadSignature(*key));
         }
-        let record: ControlRecord = serde_json::from_str(&text)?;
+        let record = serde_json::from_str::<ControlRecord>(&text)?.with_groups_swapped();
         let rules = match rules {
             Some(text) if Digest::of(text.as_bytes()) != record.rules => {
                 return Err(UnreadableRecord::OtherRules);

@@ -64,8 +64,8 @@ pub use call::{Call, CallError, Reply};
 pub use certificates::{Authority, CredentialError, Credentials, NodeKey};
 pub use connection::{Limits, upgrade};
 pub use control_record::{
-    ControlRecord, ControlRefusal, HistoryOrder, OrderedKey, ShutOut, SignedRecord, Signer,
-    UnreadableRecord, Weakening,
+    ControlRecord, ControlRefusal, HistoryOrder, OrderedKey, Revocation, ShutOut, SignedRecord,
+    Signer, UnreadableRecord, Weakening,
 };
 pub use http::{Method, StatusCode, header};
 pub use ledger_time::{ClockReading, ledger_time};

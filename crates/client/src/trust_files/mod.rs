@@ -8,7 +8,9 @@ mod terms;
 use rootbook_protocol::{BatchNumber, Header, Keyring, Trust};
 
 pub use self::earlier::{EarlierTrust, asks_otherwise, ends_of_keys, in_light_of};
-pub use self::terms::note_earlier_terms;
+pub use self::terms::{
+    asks_more, end_earlier_terms, ends_of_terms, files_of_terms, note_earlier_terms,
+};
 
 /// The newest trust file, and those before it.
 #[derive(Clone, Debug)]

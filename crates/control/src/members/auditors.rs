@@ -1,31 +1,24 @@
 //! Enrolling and revoking auditors, which changes both the roster and the trust file.
 
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::join;
 use rootbook_admin::cluster::RESERVED;
 use rootbook_admin::config::Config;
 use rootbook_admin::identity::{add_member, dialling_member, role_of};
 use rootbook_admin::requirements::set_requirement;
 use rootbook_admin::store::DEFAULT_FOLDER;
 use rootbook_client::folder::polling;
-use rootbook_client::trust_files::{EarlierTrust, note_earlier_terms};
 use rootbook_io::Retry;
 use rootbook_protocol::{Auditor, BatchNumber, Form, PublicKey, Trust};
 use rootbook_rpc::newest::{PATIENCE, newest};
-use rootbook_rpc::{Member, NodeKey, Part, Roster};
-use tokio::time::timeout;
+use rootbook_rpc::{Member, NodeKey, Part, Revocation, Roster, SignedRecord};
 
 use super::seats;
-use super::taking_over::{COSIGNING_PATIENCE, NEWEST_PATIENCE};
+use super::taking_over::COSIGNING_PATIENCE;
 use crate::Control;
 use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
-use crate::records::Draft;
-
-const STORE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Whom [`Control::revoke`] shuts out.
 #[derive(Clone, Debug, Default)]
@@ -109,20 +102,28 @@ impl Control {
             require_majority(&trust)?;
         }
         set_requirement(&mut trust, require, &roster, self.slicing()?)?;
-        self.enact(self.draft_auditors(&roster, &trust, Some(newcomer)).await?).await
+        let draft = self.draft_terms(&roster, &self.trust()?, trust).await?;
+        self.make_folder_for(newcomer)?;
+        self.enact(draft).await
     }
 
     /// Puts in force the demands, groups and names of a trust file that was edited by hand.
     pub async fn apply_trust(&self, edited: &Trust) -> Result<()> {
         let _alone = self.begin_change()?;
-        let roster = self.roster()?;
-        let mut trust = Trust { ledger_keys: self.trust()?.ledger_keys, ..edited.clone() };
+        let (roster, old) = (self.roster()?, self.trust()?);
+        let mut trust = Trust { ledger_keys: old.ledger_keys.clone(), ..edited.clone() };
         ensure!(
             trust.without_retired_signers() == edited.without_retired_signers(),
             "its ledger keys are not those in force: edit a copy of the newest trust.json"
         );
         set_requirement(&mut trust, None, &roster, self.slicing()?)?;
-        self.enact(self.draft_auditors(&roster, &trust, None).await?).await
+        // The edit may be of an older copy, and only records say what held before.
+        for now in &mut trust.auditors {
+            let was = old.auditors.iter().find(|was| was.key == now.key);
+            now.set_past_groups(was.map(Auditor::past_groups).unwrap_or_default());
+        }
+        self.import_earlier_trust(&old, &mut trust).await?;
+        self.enact_anew(self.draft_terms(&roster, &old, trust).await?).await
     }
 
     /// Gives its entry in `trust`.
@@ -138,8 +139,8 @@ impl Control {
         ensure!(auditor.first_batch().is_none(), "a group may not be named from-batch-N");
         ensure!(auditor.needed_from().is_none(), "a group may not be named needed-from-batch-N");
         ensure!(
-            auditor.earlier_terms().next().is_none(),
-            "a group may not be named counted-N-to-N-toward-N"
+            auditor.past_groups().is_empty(),
+            "a group may not be named counted-N-to-N-toward-N, or left-after-N-group-G"
         );
         for name in [Auditor::ENDS_WITH_FILE, Auditor::RETIRED] {
             ensure!(auditor.groups.iter().all(|it| it != name), "a group may not be named {name}");
@@ -215,193 +216,145 @@ impl Control {
     /// up to `last_batch`, or else up to the last that it can have delivered. Returns that batch.
     pub async fn revoke(&self, revoking: &Revoking) -> Result<BatchNumber> {
         let _alone = self.begin_change()?;
-        let newest =
-            async || newest(&self.transport()?, PATIENCE).await.context("give --last-batch");
         // Only a roster names a part. A run that was cut short has left it in none but its own.
         let (now, own) = (self.roster()?, self.folder(&revoking.name).roster().ok());
         let names = own.filter(|_| now.named(&revoking.name).is_none()).unwrap_or(now);
+        self.revoke_keys(revoking, &revoking.keys_in(&self.trust()?, &names), &names).await
+    }
+
+    /// `names` gives the node of each of `keys`.
+    async fn revoke_keys(
+        &self,
+        revoking: &Revoking,
+        keys: &[PublicKey],
+        names: &Roster,
+    ) -> Result<BatchNumber> {
         // Until there is a record, the members' copies would make the mark look like an old file.
-        if self.never_leaked(revoking, &names)?.is_some() && self.records().newest()?.is_none() {
+        if self.never_leaked(revoking, keys)?.is_some() && self.records().newest()?.is_none() {
             self.publish(&self.roster()?, &self.trust()?).await?;
+        }
+        let mut old = self.trust()?;
+        if let Some(Newcomer { auditor, .. }) = &revoking.successor
+            && self.roster()?.admit(&auditor.key.0).is_none()
+        {
+            // A proposal may have listed it, but it has cosigned nothing.
+            old.auditors.retain(|it| it.key != auditor.key);
         }
         let last_batch = match revoking.last_batch {
             Some(batch) => batch,
-            None => {
-                // Until the feed servers have shut it out, receipts may come to rest on its
-                // cosignatures.
-                let so_far = newest().await?;
-                let (roster, trust) = self.without_auditor(revoking, &names, so_far)?;
-                self.require_unrecorded_folder_current(&roster, &trust)?;
-                ensure!(
-                    !self.needs_second_signer(&roster, &trust)?,
-                    "nothing is changed: this takes a second person, so give --last-batch {so_far}. Or \
-                     lower the demand first with `control apply`, and then revoke by yourself"
-                );
-                self.until_other_key_cosigns(revoking.key, so_far).await?;
-                let mut retry = Retry::every(polling::PERIOD).within(COSIGNING_PATIENCE);
-                while revoking.was_stolen != Some(true)
-                    && self.last_delivered(&trust, &names, so_far, so_far).await?.is_none()
-                    && retry.again().await
-                {}
-                let stopped_at = match self.stopped_short(&trust, &names, so_far).await {
-                    // A leak is urgent, and no cosignature by that key need be spared.
-                    found if revoking.was_stolen == Some(true) => found.unwrap_or_default(),
-                    Ok(Some(last)) => bail!(
-                        "nothing is changed: {} has cosigned no batch after {last}, so those up to \
-                         {so_far} would never get a receipt. Let it catch up, or if it has stopped \
-                         for good, add --last-batch {last} --not-stolen",
-                        revoking.name
-                    ),
-                    found => found?,
-                };
-                self.publish(&roster, &self.trust()?).await?;
-                self.spread().await?;
-                // One that has missed the push may look at its files, and cosignatures are on their way.
-                tokio::time::sleep(2 * polling::PERIOD).await;
-                let newest = newest().await?;
-                let (_, trust) = self.without_auditor(revoking, &names, newest)?;
-                let delivered = self.last_delivered(&trust, &names, so_far, newest).await?;
-                delivered.or(stopped_at).unwrap_or(newest)
-            }
+            None => self.stop_feeding(revoking, keys, names).await?,
         };
-        let (roster, trust) = self.without_auditor(revoking, &names, last_batch)?;
-        let successor = revoking.successor.as_ref();
-        let mut draft = self.draft_auditors(&roster, &trust, successor).await?;
+        let (roster, trust) = self.without_auditor(revoking, keys, last_batch)?;
+        match revoking.last_batch.and(revoking.was_stolen) {
+            Some(true) => self.require_ends_reached(&trust).await?,
+            Some(false) => self.require_none_cosigned_past_its_end(&trust).await?,
+            None => {}
+        }
+        let mut draft = self.draft_terms(&roster, &old, trust).await?;
+        revoking.successor.iter().try_for_each(|it| self.make_folder_for(it))?;
         if revoking.was_stolen == Some(true) {
-            let named = revoking.keys_in(&self.trust()?, &names);
-            draft.record.unmarked.retain(|key| !named.contains(key));
+            draft.record.unmarked.retain(|key| !keys.contains(key));
         }
         self.enact(draft).await?;
         Ok(last_batch)
     }
 
-    /// Keeps the trust file that is replaced, if evidence that it passed may fail under `trust`.
-    async fn draft_auditors(
+    /// Takes `keys` out of the roster, and gives the last batch that they can have cosigned. Until the
+    /// feed servers have shut them out, receipts may come to rest on them.
+    async fn stop_feeding(
         &self,
-        roster: &Roster,
-        trust: &Trust,
-        newcomer: Option<&Newcomer>,
-    ) -> Result<Draft> {
-        self.require_unrecorded_folder_current(roster, trust)?;
-        let old = self.trust()?;
-        let is_postponed =
-            |it: &&Auditor| trust.first_batch_of(it.key) > old.first_batch_of(it.key);
-        let loses_a_group = |was: &Auditor| {
-            let mut now = trust.auditors.iter().filter(|now| now.key == was.key);
-            now.any(|now| was.plain_groups().iter().any(|it| !now.plain_groups().contains(it)))
-        };
-        let is_stricter = trust.require.iter().any(|it| it.at_least > old.demand_like(it))
-            || old.auditors.iter().any(|it| is_postponed(&it) || loses_a_group(it));
-        ensure!(
-            trust.demand() <= old.demand() || !self.needs_second_signer(roster, trust)?,
-            "nothing is changed, since no receipt could be given until the second person had signed. \
-             Keep the demand with --require {}, and raise it afterwards with `control apply`",
-            old.demand().unwrap_or(0)
-        );
-        let start =
-            trust.auditors.iter().filter(is_postponed).filter_map(Auditor::first_batch).max();
-        let ends_anew = |now: &&Auditor| {
-            old.auditors.iter().any(|it| it.key == now.key && it.last_batch != now.last_batch)
-        };
-        let new_end = trust.auditors.iter().filter(ends_anew).filter_map(|it| it.last_batch).min();
-        let mut lower_demands_end = None;
-        if is_stricter || start.is_some() {
-            // Auditors may be enrolled before the ledger has started.
-            let newest = newest(&self.transport()?, NEWEST_PATIENCE).await.ok();
-            if let Some((newest, start)) = newest.zip(start) {
-                ensure!(
-                    start <= seats::next(newest),
-                    "a revoked auditor counts up to batch {}, so its successor could cosign nothing \
-                     until then: revoke it with --last-batch {newest} or less",
-                    start - 1
-                );
-            }
-            if is_stricter {
-                let is_urgent = new_end.is_some();
-                let last = match newest {
-                    // No record may come before the proposal.
-                    Some(newest) if self.needs_second_signer(roster, trust)? => newest,
-                    Some(newest) => self.announce_demand(roster, trust, newest, is_urgent).await?,
-                    None => self.end_demand_unheard(is_urgent).await?,
-                };
-                self.keep_earlier_trust(&old, last)?;
-                lower_demands_end = Some(last);
-            }
-        }
-        for now in trust.auditors.iter().filter(|it| it.form == Form::Open && !it.is_withdrawn()) {
-            let was_serving = old.auditors.iter().any(|it| it.key == now.key && !it.is_revoked());
-            if let Some(last) = now.last_batch.filter(|_| was_serving && now.is_revoked()) {
-                self.keep_earlier_trust(&old, last)?;
-            }
-        }
-        if let Some(Newcomer { auditor, .. }) = newcomer {
-            let pack = self.folder(&auditor.name).path;
-            if !files::is_there(&pack)? {
-                files::make_private_folder(&pack)?;
-            }
-        }
-        let mut trust = self.with_earlier_terms(trust.clone())?;
-        if let Some(batch) = lower_demands_end.into_iter().chain(new_end.map(seats::next)).min() {
-            seats::need_all_from(&mut trust, batch);
-        }
-        self.draft(roster, &trust)
-    }
-
-    /// Tells the proof servers of a higher demand by the roster, before the trust file says from when it holds.
-    /// Gives the last batch of which they may have given a receipt under the lower one.
-    async fn announce_demand(
-        &self,
-        roster: &Roster,
-        trust: &Trust,
-        so_far: BatchNumber,
-        is_urgent: bool,
+        revoking: &Revoking,
+        keys: &[PublicKey],
+        names: &Roster,
     ) -> Result<BatchNumber> {
-        ensure!(
-            is_urgent || so_far == BatchNumber::GENESIS || seats::can_be_met(trust, so_far),
-            "too few auditors count for batch {so_far}, which is the newest, so no proof would \
-             verify: submit a batch, which may be empty, and run this again"
-        );
-        let mut announced = trust.clone();
-        note_earlier_terms(&mut announced, &EarlierTrust::ending(self.trust()?, so_far));
-        self.announce(roster, &announced).await?;
+        let newest =
+            async || newest(&self.transport()?, PATIENCE).await.context("give --last-batch");
+        let so_far = newest().await?;
+        let (roster, trust) = self.without_auditor(revoking, keys, so_far)?;
+        self.require_unrecorded_folder_current(&roster, &trust)?;
+        self.until_other_key_cosigns(revoking.key, so_far).await?;
+        let mut retry = Retry::every(polling::PERIOD).within(COSIGNING_PATIENCE);
+        while revoking.was_stolen != Some(true)
+            && self.last_delivered(&trust, names, so_far, so_far).await?.is_none()
+            && retry.again().await
+        {}
+        let stopped_at = match self.stopped_short(&trust, names, so_far).await {
+            // A leak is urgent, and no cosignature by that key need be spared.
+            found if revoking.was_stolen == Some(true) => found.unwrap_or_default(),
+            Ok(Some(last)) => bail!(
+                "nothing is changed: {} has cosigned no batch after {last}, so those up to \
+                 {so_far} would never get a receipt. Let it catch up, or if it has stopped \
+                 for good, add --last-batch {last} --not-stolen",
+                revoking.name
+            ),
+            found => found?,
+        };
+        if self.needs_second_signer(&roster, &trust)? {
+            let after = self.without_auditor(revoking, keys, stopped_at.unwrap_or(so_far))?;
+            self.propose_revoking(revoking, keys, after).await?;
+        }
+        self.publish(&roster, &self.trust()?).await?;
         self.spread().await?;
-        match newest(&self.transport()?, PATIENCE).await {
-            Ok(last) => Ok(last),
-            Err(_) => Ok(self.end_demand_unheard(is_urgent).await?.max(so_far)),
-        }
+        // One that has missed the push may look at its files, and cosignatures are on their way.
+        tokio::time::sleep(2 * polling::PERIOD).await;
+        let newest = newest().await?;
+        let (_, trust) = self.without_auditor(revoking, keys, newest)?;
+        let delivered = self.last_delivered(&trust, names, so_far, newest).await?;
+        Ok(delivered.or(stopped_at).unwrap_or(newest))
     }
 
-    /// Where a lower demand ends if the ledger is silent. Revoking may be urgent, so it makes do with
-    /// the last batch that is known here.
-    async fn end_demand_unheard(&self, is_urgent: bool) -> Result<BatchNumber> {
-        let (last, is_exact) = self.last_batch_known().await?;
-        ensure!(
-            is_exact || is_urgent,
-            "receipts so far would fail, since too few ledger nodes answer to say where the lower \
-             demand ends: start them, and run this again"
-        );
-        if !is_exact {
-            self.keep_unended_trust(&self.trust()?)?;
-        }
-        Ok(last)
+    /// For a revocation that takes two people. They sign what weakens in `after`, and the second then
+    /// revokes as one person does, at the batch of that moment.
+    async fn propose_revoking(
+        &self,
+        revoking: &Revoking,
+        keys: &[PublicKey],
+        (roster, after): (Roster, Trust),
+    ) -> Result<()> {
+        let trust = weakenings_in(&after, self.trust()?);
+        let mut draft = self.draft(&self.roster()?, &trust)?;
+        let successor = revoking.successor.as_ref().map(|it| it.auditor.key.0);
+        draft.record.then_revokes = Some(Revocation {
+            name: revoking.name.clone(),
+            keys: keys.to_vec(),
+            was_stolen: revoking.was_stolen == Some(true),
+            require: revoking.require.filter(|count| trust.demand() < Some(*count)),
+            successor: successor.and_then(|key| Some(Member { key, ..roster.admit(&key)? })),
+        });
+        self.enact_anew(draft).await
     }
 
-    /// The last that the exchange has seen or the store or the anchor shows. The ledger may be further,
-    /// unless the store answers that it has not begun, which the flag says.
-    async fn last_batch_known(&self) -> Result<(BatchNumber, bool)> {
-        let stored = async { anyhow::Ok(self.history()?.current().await?.last_batch().await?) };
-        let anchored = async { Some(self.anchor().ok()?.last(0).await.ok()?.newest()?.batch) };
-        let (stored, anchored) =
-            join(timeout(STORE_PATIENCE, stored), timeout(STORE_PATIENCE, anchored)).await;
-        let stored = stored.ok().and_then(Result::ok);
-        let seen = self.seen()?.map(|seen| seen.header.batch);
-        let last = stored.max(anchored.ok().flatten()).max(seen).unwrap_or(BatchNumber::GENESIS);
-        Ok((last, stored.is_some() && last == BatchNumber::GENESIS))
+    /// The second half of [`Self::propose_revoking`], if `made` is the first. It is safe to repeat.
+    pub(super) async fn revoke_as_agreed(&self, made: &SignedRecord) -> Result<()> {
+        let Some(agreed) = &made.record().then_revokes else { return Ok(()) };
+        let _alone = self.begin_change()?;
+        let Revocation { name, keys, was_stolen, require, successor } = agreed.clone();
+        let trust = self.trust()?;
+        let serves = |it: &Auditor| keys.contains(&it.key) && !it.is_revoked();
+        if self.records().due()? > made.number() + 1 && !trust.auditors.iter().any(serves) {
+            return Ok(());
+        }
+        let successor = successor.and_then(|Member { name, key, part, .. }| {
+            let listed = trust.auditors.iter().find(|it| it.key.0 == key)?;
+            let auditor = Auditor { name, groups: listed.plain_groups(), ..listed.clone() };
+            Some(Newcomer { auditor, part })
+        });
+        let key = keys.first().copied().filter(|_| keys.len() == 1 && successor.is_none());
+        let was_stolen = was_stolen.then_some(true);
+        let revoking =
+            Revoking { name, key, was_stolen, require, successor, ..Revoking::default() };
+        self.revoke_keys(&revoking, &keys, &self.roster()?).await.map(drop)
+    }
+
+    /// Where an outside auditor's files are written.
+    fn make_folder_for(&self, newcomer: &Newcomer) -> Result<()> {
+        let pack = self.folder(&newcomer.auditor.name).path;
+        if files::is_there(&pack)? { Ok(()) } else { files::make_private_folder(&pack) }
     }
 
     /// The key that an earlier release revoked, if the operator now says of just that one that it is not stolen.
-    fn never_leaked(&self, revoking: &Revoking, names: &Roster) -> Result<Option<PublicKey>> {
-        Ok(match revoking.keys_in(&self.trust()?, names)[..] {
+    fn never_leaked(&self, revoking: &Revoking, named: &[PublicKey]) -> Result<Option<PublicKey>> {
+        Ok(match *named {
             [key] if revoking.was_stolen == Some(false) && self.unmarked()?.contains(&key) => {
                 Some(key)
             }
@@ -412,7 +365,7 @@ impl Control {
     fn without_auditor(
         &self,
         revoking: &Revoking,
-        names: &Roster,
+        named: &[PublicKey],
         last_batch: BatchNumber,
     ) -> Result<(Roster, Trust)> {
         let Revoking { name, key, same_as, require, successor, .. } = revoking;
@@ -425,8 +378,7 @@ impl Control {
                 "--same-as: there is no other auditor named {other}"
             );
         }
-        let named = revoking.keys_in(&before, names);
-        let never_leaked = self.never_leaked(revoking, names)?;
+        let never_leaked = self.never_leaked(revoking, named)?;
         for auditor in trust.auditors.iter_mut().filter(|it| named.contains(&it.key)) {
             let is_withdrawn = revoking.was_stolen == Some(true)
                 || (auditor.is_withdrawn() && never_leaked != Some(auditor.key));
@@ -459,6 +411,20 @@ impl Control {
         seats::make_room(&mut trust);
         Ok((roster, trust))
     }
+}
+
+/// `before`, with the names, the new keys and the lower demands of `after`. It passes all that `before` does.
+fn weakenings_in(after: &Trust, mut before: Trust) -> Trust {
+    for now in &after.auditors {
+        match before.auditors.iter_mut().find(|was| was.key == now.key) {
+            Some(was) => was.name.clone_from(&now.name),
+            None => before.auditors.push(now.clone()),
+        }
+    }
+    for one in &mut before.require {
+        one.at_least = one.at_least.min(after.demand_like(one));
+    }
+    before
 }
 
 /// With half or fewer, two sets of honest auditors could each cosign a history of its own.

@@ -12,6 +12,7 @@ use rootbook_ledger::Content;
 use rootbook_rpc::newest::{VOTERS_HEADER, seal_path};
 use rootbook_rpc::{Member, Peer, Role, Roster};
 
+use super::terms::has_open_terms;
 use crate::catching_up::Heard;
 use crate::{Control, Refused, files};
 
@@ -70,7 +71,14 @@ impl Control {
                 .require_known(|name| heard.rosters.contains_key(name))
                 .context("nothing is changed")?;
         }
+        let was_open = self.trust().is_ok_and(|trust| has_open_terms(&trust));
         let changed = change(self).await?;
+        if was_open && has_open_terms(&self.trust()?) {
+            tracing::warn!(
+                "a `control sign` was cut short, so the published files may fail receipts from just \
+                 before it: run it again, or `control apply` with trust.json as it is"
+            );
+        }
 
         // First, since a repeat learns of them only from servers that have yet to be told.
         let told = self.tell_old_machines(&before, &heard).await?;

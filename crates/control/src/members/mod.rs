@@ -12,6 +12,7 @@ pub(crate) mod provers;
 pub(crate) mod rosters;
 pub(crate) mod seats;
 mod taking_over;
+mod terms;
 pub(crate) mod unlisted;
 mod unstored;
 pub(crate) mod workers;

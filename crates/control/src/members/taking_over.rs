@@ -263,6 +263,30 @@ impl Control {
         Ok(Some(after_the_last(next..=end, has_cosigned).await))
     }
 
+    /// As far as any feed server tells. It is enough to ask about the first and the last batch that it
+    /// can have cosigned, since an auditor goes in order.
+    pub(super) async fn has_cosigned_after(
+        &self,
+        auditor: &Auditor,
+        end: BatchNumber,
+    ) -> Result<bool> {
+        let mut servers = self.feed_peers()?;
+        let heads = join_all(servers.iter().map(batch_of)).await;
+        let mut is_heard = heads.iter().map(Option::is_some);
+        servers.retain(|_| is_heard.next() == Some(true));
+        let Some(head) = heads.into_iter().flatten().max().filter(|head| *head > end) else {
+            return Ok(false);
+        };
+        let next = self.next_of(&servers, auditor, &self.roster()?, head).await?;
+        let last = next.map(|next| next.saturating_sub(1)).filter(|last| *last > end);
+        for batch in last.into_iter().chain([seats::next(end)]) {
+            if cosigners_of(&servers, batch).await.contains(&auditor.key) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// `status` has one row for both of an auditor's keys, and the one that stays cosigns no batch from
     /// before it joined.
     pub(super) async fn until_other_key_cosigns(

@@ -12,6 +12,7 @@ use tokio::runtime::Runtime;
 use crate::out_of_reach::running_out_of_reach;
 use crate::shell::{Shell, eventually, own_ports};
 use crate::site::{LEDGERS, Site};
+use crate::two_people::{propose, require_two, run_as};
 
 const FLAGS: &str = "--provers 1 --relays 1 --auditors 3 --slice-bits 2 --compute-threads 2";
 const SERVERS: [&str; 5] = ["ledger-1", "ledger-2", "ledger-3", "relay-1", "prover-1"];
@@ -108,6 +109,16 @@ fn keys_are_shut_out_at_once_and_recorded_when_the_anchor_is_back() {
     site.assert_sound();
 }
 
+#[test]
+fn the_second_person_shuts_a_key_out_while_the_anchor_is_away() {
+    let (mut etcd, mut site) = running();
+    require_two(&mut site);
+    (0..3).for_each(|member| etcd.kill_member(member));
+    let proposal = propose(&mut site, &format!("{REVOKE} --require 1"));
+    run_as(&mut site, "bo", &format!("control sign {proposal}")).succeeds();
+    wait_until_revoked(&site, &SERVERS);
+}
+
 /// The nodes once kept their own record for good, and took no later one.
 #[test]
 fn a_revocation_outlasts_a_rival_that_an_old_copy_puts_in_the_anchor() {
@@ -166,6 +177,7 @@ fn a_restore_from_an_old_copy_keeps_out_the_keys_that_only_the_store_knows_of() 
     });
     site.nodes().iter().for_each(|name| _ = site.stop(name, Signal::KILL));
     (0..3).for_each(|member| etcd.start_member(member));
+    etcd.control("endpoint health");
 
     assert_ne!(shell.read("old/trust.json"), shell.read("c/trust.json"));
     shell.run("restore -c old --drill").succeeds();

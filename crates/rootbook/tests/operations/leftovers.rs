@@ -1,5 +1,6 @@
-//! A key that a command has left behind counts for nothing until a control record names it.
+//! What a refused or interrupted command has left behind changes nothing.
 
+use rootbook_control::Control;
 use rustix::process::Signal;
 
 use crate::site::{SMALL, Site};
@@ -30,4 +31,18 @@ fn an_old_copy_cannot_hand_over_to_a_key_that_was_given_up() {
         assert_eq!(site.shell.run(&format!("signing-key {step} -c copy")).code, Some(1));
     }
     site.shell.run("signing-key use -c c").succeeds();
+}
+
+/// The record of an interrupted command may be on its way to the anchor, for the next number.
+#[test]
+fn setting_a_value_as_it_is_takes_the_next_number() {
+    let site = Site::running(&format!("{SMALL} --ledgers 1"));
+    let records = Control::open(&site.shell.path("c")).unwrap().records();
+    for line in
+        ["links --last forever", "control signers --remove eve", "control apply c/trust.json"]
+    {
+        let due = records.due().unwrap();
+        site.shell.run(&format!("{line} -c c")).succeeds();
+        assert_eq!(records.due().unwrap(), due + 1, "{line}");
+    }
 }

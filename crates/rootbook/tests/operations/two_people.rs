@@ -68,7 +68,7 @@ async fn weakening_takes_two_and_revoking_one() {
     let enrol = format!("auditor enrol --name firm --require 4 --key {}", key.as_str().unwrap());
     let due = cluster.records().due().unwrap();
     for line in [&enrol, "auditor revoke --name auditor-3 --require 1"] {
-        run_as(&mut site, "ann", line).fails_with("nothing is changed");
+        propose(&mut site, line);
     }
     assert_eq!(cluster.records().due().unwrap(), due);
 

@@ -47,6 +47,8 @@ impl ShutOut {
             time_ms: new.time_ms,
             roster_file: new.roster_file.clone(),
             trust: new.trust.clone(),
+            other_groups: new.other_groups.clone(),
+            then_revokes: None,
             unmarked: new.unmarked.clone(),
             handover: new.handover,
             order: None,

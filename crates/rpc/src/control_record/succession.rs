@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rootbook_protocol::{Auditor, BatchNumber, Digest, LedgerKey, PublicKey, Trust};
 
+use super::past_terms::has_no_laxer_past;
 use super::{ControlRecord, HistoryOrder, SignedRecord};
 use crate::APPROVER;
 
@@ -151,7 +152,7 @@ impl SignedRecord {
                     && was.plain_groups() == now.plain_groups()
                     && was.first_batch() <= now.first_batch()
                     && (now.is_withdrawn() || !was.is_withdrawn())
-                    && now.earlier_terms().eq(was.earlier_terms())
+                    && has_no_laxer_past(now, was, &old.trust)
             })
         };
         if new.signers != old.signers || (old.needs_two && !new.needs_two) {
@@ -166,7 +167,9 @@ impl SignedRecord {
             Some(Weakening::ProlongsLinks)
         } else if old.trust.require.iter().any(|it| new.trust.demand_like(it) < it.at_least) {
             Some(Weakening::LowersDemand)
-        } else if !new.trust.auditors.iter().all(counts_as_before) {
+        } else if !new.trust.auditors.iter().all(counts_as_before)
+            || old.needs_two && !self.shows_the_groups_of(before)
+        {
             Some(Weakening::AddsCosigner)
         } else if before.rules().is_some_and(|rules| !rules.limits.is_empty())
             && !self.approver_keys().is_subset(&before.approver_keys())

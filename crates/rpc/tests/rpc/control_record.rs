@@ -61,6 +61,8 @@ fn first(needs_two: bool) -> SignedRecord {
         roster_file: roster_of("ledger-1", Role::Ledger, 40),
         authorities: String::new(),
         trust,
+        other_groups: Vec::new(),
+        then_revokes: None,
         unmarked: Vec::new(),
         handover: None,
         signing_key: None,
