@@ -22,11 +22,21 @@ impl Site {
     fn new() -> Self {
         let mut site = Self(Shell::new());
         site.be_on(OPERATOR);
-        let line = format!("--init-token --free --label books --pin {PIN} --so-pin {PIN}");
-        let mut util = Command::new("softhsm2-util");
-        let made = util.args(line.split(' ')).envs(site.0.variables()).output();
-        assert!(made.expect("run `scripts/install softhsm2`").status.success());
+        site.util(&format!("--init-token --free --label books --pin {PIN} --so-pin {PIN}"));
         site
+    }
+
+    fn util(&self, line: &str) -> String {
+        let mut util = Command::new("softhsm2-util");
+        util.args(line.split(' ')).envs(self.0.variables()).current_dir(self.0.path(""));
+        let ran = util.output().expect("run `scripts/install softhsm2`");
+        assert!(ran.status.success(), "{ran:?}");
+        String::from_utf8(ran.stdout).unwrap()
+    }
+
+    /// In a file of that name. Gives its public half.
+    fn make_key(&self, name: &str) -> String {
+        self.0.run(&format!("control keygen {name} --json")).json(0)["key"].as_str().unwrap().into()
     }
 
     fn with_cluster(flags: &str) -> Self {
@@ -288,4 +298,45 @@ fn a_wrong_pin_is_tried_once_and_shown_nowhere_and_a_mended_file_needs_no_restar
         ran.fails_with(words);
     }
     assert!(fs::metadata(site.0.path("d")).is_err());
+}
+
+#[test]
+fn a_key_is_found_on_any_token_with_the_label_and_among_keys_with_one_id() {
+    let site = Site::new();
+    site.util(&format!("--init-token --free --label books --pin {PIN} --so-pin {PIN}"));
+    let slots = site.util("--show-slots");
+    let serials = slots.lines().filter_map(|line| line.trim().strip_prefix("Serial number:"));
+    let serials = Vec::from_iter(serials.map(str::trim).filter(|it| !it.is_empty()));
+    let keys = [0, 1, 2, 3].map(|number| {
+        let (key, serial) = (site.make_key(&format!("key-{number}")), serials[number / 2]);
+        site.util(&format!(
+            "--import key-{number} --serial {serial} --label key --id 01 --force --pin {PIN}"
+        ));
+        key
+    });
+    for key in keys {
+        site.0
+            .run(&format!("init {key} --genesis books.csv {NO_FOLLOWERS} --hsm-key {key}"))
+            .succeeds();
+    }
+}
+
+#[test]
+fn a_refused_pin_is_tried_again_once_the_hsm_has_it() {
+    let mut site = Site::new();
+    let (key, import) =
+        (site.make_key("key"), "--import key --token books --label key --id 01 --pin");
+    site.util(&format!("{import} {PIN}"));
+    let flags = format!("{NO_FOLLOWERS} --ledgers 1 --base-port {} --hsm-key {key}", own_ports());
+    site.0.run(&format!("init c --genesis books.csv {flags}")).succeeds();
+    site.be_on("ledger-1");
+    site.0.write("hsm/ledger-1/pin", "next-pin");
+    let _node = site.start("ledger-1");
+    site.wait_until_it_says("ledger-1", "the HSM has refused the PIN");
+    // This tool can change a PIN only so. The token keeps its serial number.
+    site.be_on("ledger-1");
+    site.util(&format!("--init-token --token books --label books --pin next-pin --so-pin {PIN}"));
+    site.util(&format!("{import} next-pin"));
+    site.0.write("hsm/ledger-1/pin", "next-pin");
+    site.pay(1);
 }
