@@ -25,5 +25,5 @@ Four causes lay behind most bugs in members, keys and trust files at 0.4.0. This
 
 ## The version
 
-`signing_key`, `other_groups` and `then_revokes` are optional, and members of 0.4.0 pass over them. Every rule about them is silent on a record that lacks them, so stored chains verify as before.
+`signing_key`, `other_groups` and `then_revokes` are optional, and members of 0.4.0 pass over them. A field that a command of 0.4.0 must not drop also goes in `with_lowest_version`. Every rule about them is silent on a record that lacks them, so stored chains verify as before.
 2, 7 and 8 can be added in the same way, as long as new members accept no record that those of 0.4.0 refuse.

@@ -11,12 +11,13 @@ use futures::future::join_all;
 use rootbook_admin::cluster::EXCHANGE;
 use rootbook_admin::store::{stored_records, stored_shut_outs};
 use rootbook_client::folder::SignedRoster;
+use rootbook_client::folder::following::records_at;
 use rootbook_rpc::{CallError, Peer, Role, SignedRecord, StatusCode};
 use rootbook_store::History;
 use tokio::time::timeout;
 
 use crate::Control;
-use crate::membership::{ask_for_later, fetch_records, is_from_another_key, servers};
+use crate::membership::{ask_for_later, is_from_another_key, servers};
 use crate::records::{ANCHOR_PATIENCE, ANSWER_PATIENCE};
 
 /// What the servers have said.
@@ -34,13 +35,14 @@ impl Control {
     }
 
     pub(crate) async fn hear_servers(&self) -> Result<Heard> {
-        let due = self.records().due()?;
-        let heard = self.hear_listed_servers().await?;
-        // The records may have brought the keys of servers that were not heard.
-        if heard.rosters.is_empty() && self.records().due()? > due {
-            return self.hear_listed_servers().await;
+        // Later records may bring the keys of servers that were not heard, and more may follow them.
+        loop {
+            let due = self.records().due()?;
+            let heard = self.hear_listed_servers().await?;
+            if self.records().due()? == due {
+                return Ok(heard);
+            }
         }
-        Ok(heard)
     }
 
     async fn hear_listed_servers(&self) -> Result<Heard> {
@@ -49,12 +51,8 @@ impl Control {
         let transport = self.transport()?;
         let servers = servers(&transport);
         let ask = async |server: &Peer| match ask_for_later(server, 0).await {
-            Ok(roster) => (Ok(roster), fetch_records(server, due).await.unwrap_or_default()),
-            Err(error) if is_from_another_key(&error) => {
-                let server = transport.by_authority_alone().peer(server.name());
-                (Err(error), fetch_records(&server, due).await.unwrap_or_default())
-            }
-            Err(error) => (Err(error), Vec::new()),
+            Err(error) if !is_from_another_key(&error) => (Err(error), Vec::new()),
+            reply => (reply, records_at(&transport, server.name(), due).await.unwrap_or_default()),
         };
         let (replies, chains): (Vec<_>, _) =
             join_all(servers.iter().map(ask)).await.into_iter().unzip();

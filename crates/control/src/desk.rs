@@ -97,13 +97,13 @@ impl Control {
         self.publish(&self.with_jobs(&roster, &[DESK])?, &self.trust()?).await
     }
 
-    /// Shuts the desk out. It is safe to repeat while `desk/` has the old key.
+    /// Shuts the desk out. It is safe to repeat.
     pub async fn remove_desk(&self, was_stolen: bool) -> Result<()> {
         let _alone = self.begin_change()?;
         let old = self.roster()?;
-        let desk = old.named(DESK).cloned().or_else(|| self.former_member(DESK));
-        let desk = desk.filter(Member::is_desk).context("there is no support desk")?;
-        let keys = Vec::from_iter([desk.key].into_iter().chain(old.second_key(DESK)));
+        let desk =
+            self.member_ever(DESK)?.filter(Member::is_desk).context("there is no support desk")?;
+        let keys = self.keys_ever_of(&desk)?;
         let trust = self.trust_without_delegates(if was_stolen { &keys } else { &[] })?;
         self.publish(&old.without_keys(&keys), &trust).await
     }

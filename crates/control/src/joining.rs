@@ -8,15 +8,17 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rootbook_admin::config::Config;
 use rootbook_admin::invitation::{InvitedServer, LedgerKeys, Redemption, Token, Welcome};
 use rootbook_admin::own_keys::write_public_port;
-use rootbook_client::folder::Platform;
+use rootbook_client::folder::following::records_at;
 use rootbook_client::folder::signer_file;
+use rootbook_client::folder::{Platform, require_chain};
 use rootbook_io::Retry;
 use rootbook_protocol::{Digest, Secret};
-use rootbook_rpc::{Credentials, NodeKey, Role, Roster, Route, StatusCode, Transport};
+use rootbook_rpc::{
+    Credentials, NodeKey, Role, Roster, Route, SignedRecord, StatusCode, Transport,
+};
 
 use crate::files::{self, DraftFolder, Readers};
 use crate::folder::{self, Folder};
-use crate::membership::fetch_records;
 
 const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -30,7 +32,10 @@ pub async fn join(platform: Arc<dyn Platform>, path: &Path, token: &Token) -> Re
         let config = Config::read(&folder)
             .context("this token is for the folder that `auditor keygen` made")?;
         ensure!(config.name == token.name, "this token is for {}, not {}", token.name, config.name);
-        ensure!(folder.records().due()? == 0, "{} has joined already", path.display());
+        // The roster is written last.
+        let has_joined = folder.has(folder::ROSTER)?
+            && folder.records().from(0).any(|record| record.digest() == token.record);
+        ensure!(!has_joined, "{} has joined already", path.display());
         return joining.fetch_files(&folder, &folder.key(folder::KEY)?, config.role).await;
     };
     // First, so that a folder which cannot be written does not use the token up.
@@ -110,8 +115,7 @@ impl Joining<'_> {
         let mut cause = anyhow!("the token names no server");
         loop {
             for server in &self.token.servers {
-                let chain =
-                    fetch_records(&transport.peer(&server.name), 0).await.map_err(Into::into);
+                let chain = whole_chain(&transport, &server.name, role).await;
                 match chain.and_then(|chain| folder.begin_records(&chain, self.token.record, role))
                 {
                     Ok(()) => return Ok(()),
@@ -122,5 +126,18 @@ impl Joining<'_> {
                 return Err(cause.context("no server gives the control records"));
             }
         }
+    }
+}
+
+/// Each round is checked before the next is asked for.
+async fn whole_chain(transport: &Transport, server: &str, role: Role) -> Result<Vec<SignedRecord>> {
+    let mut chain = Vec::new();
+    loop {
+        let more = records_at(transport, server, chain.len() as u64).await?;
+        if more.is_empty() {
+            return Ok(chain);
+        }
+        require_chain(&more, chain.last(), role)?;
+        chain.extend(more);
     }
 }

@@ -60,7 +60,7 @@ impl Control {
 pub struct Approver(pub Transport);
 
 impl Approver {
-    pub fn open(cluster: &Path) -> Result<Self> {
+    pub async fn open(cluster: &Path) -> Result<Self> {
         let folder = Folder::at(cluster.join(APPROVER));
         ensure!(
             folder.has(folder::KEY)?,
@@ -68,6 +68,7 @@ impl Approver {
              cluster folder has {APPROVER}/",
             folder.file(folder::KEY).display()
         );
+        folder.follow(&folder.transport(&RealPlatform, APPROVER)?).await;
         folder.transport(&RealPlatform, APPROVER).map(Self)
     }
 

@@ -11,7 +11,7 @@ use rootbook_admin::store::AnchoredRecords;
 use rootbook_client::folder::polling::on_change_of;
 use rootbook_client::folder::{Platform, signer_file};
 use rootbook_ledger::Keys;
-use rootbook_protocol::Digest;
+use rootbook_protocol::{Digest, Trust};
 use rootbook_rpc::{Refusal, Response, Role, Route, StatusCode, Transport, reply};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -123,9 +123,10 @@ impl KeyKeeper {
         let mut ledger_keys = None;
         if member.role == Role::Ledger {
             let folder = self.folder.clone();
-            let read =
-                self.platform.blocking(move || anyhow::Ok((folder.trust()?, folder.signers()?)));
-            let (trust, signing) = read.await.flatten().map_err(unavailable)?;
+            let own = key.public();
+            let read = move || anyhow::Ok((trust_when_listed(&folder, own)?, folder.signers()?));
+            let (trust, signing) =
+                self.platform.blocking(read).await.flatten().map_err(unavailable)?;
             if !is_endorsed(&trust, &Pass::to_endorse(&key), &pass.endorsements) {
                 return Err(Refusal::gone("no signing key in force has signed for the token"));
             }
@@ -147,6 +148,17 @@ impl KeyKeeper {
         tracing::info!(member = member.name, "its token is redeemed");
         Ok(Welcome { key: Digest(key.seed()), ledger_keys })
     }
+}
+
+/// The trust file of the record that admitted `member`, less the keys that have since been called stolen.
+fn trust_when_listed(folder: &Folder, member: [u8; 32]) -> Result<Trust> {
+    let (now, records) = (folder.trust()?, folder.records());
+    let listing = records.newest_first()?.take_while(|it| it.roster().admit(&member).is_some());
+    let Some(first) = listing.last() else { return Ok(now) };
+    let mut then = first.record().trust.clone();
+    then.ledger_keys
+        .retain(|was| now.ledger_keys.iter().any(|it| it.key == was.key && it.certifies));
+    Ok(then)
 }
 
 /// No error quotes it, since it may hold a key.

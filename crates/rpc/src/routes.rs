@@ -150,7 +150,7 @@ routes! {
     /// Offers a signed roster
     OfferRoster: POST "/v1/roster" => ROLES | KEEPER;
     /// Control records, from a number on. Auditors get them without the limits
-    Records: GET "/v1/control" => ROLES | KEEPER | MONITOR_KEY | BACKUP_KEY;
+    Records: GET "/v1/control" => ROLES | KEEPER | MONITOR_KEY | BACKUP_KEY | APPROVER_KEY;
     /// Offers signed control records
     OfferRecords: POST "/v1/control" => EXCHANGE;
     /// Has a ledger node claim a signed control record's number in the anchor

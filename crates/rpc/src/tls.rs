@@ -6,12 +6,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustls::AlertDescription::{HandshakeFailure, ProtocolVersion, UnrecognisedName};
 use rustls::client::Resumption;
-use rustls::client::danger::HandshakeSignatureValid;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{
     CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature,
 };
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoServerSessionStorage, ParsedCertificate};
 use rustls::time_provider::TimeProvider;
@@ -34,15 +34,22 @@ static MEMBER_VERSIONS: Versions = &[&TLS13];
 /// Many proxies still speak only 1.2, on either side.
 static PUBLIC_VERSIONS: Versions = &[&TLS13, &TLS12];
 
+/// A member's two ways to dial.
+#[derive(Clone)]
+pub(crate) struct Connectors {
+    pub under_authority: TlsConnector,
+    pub to_anybody: TlsConnector,
+}
+
 pub(crate) fn mutual(
     credentials: &Credentials,
     clock: fn() -> SystemTime,
-) -> Result<(TlsAcceptor, TlsConnector), CredentialError> {
+) -> Result<(TlsAcceptor, Connectors), CredentialError> {
     let chain = certificates_in(&credentials.certificate_pem)?;
     let key = private_key(&credentials.key_pem)?;
-    let holder = KeyHolder(provider().signature_verification_algorithms);
+    let holder = Arc::new(KeyHolder(provider().signature_verification_algorithms));
     let mut server = server_builder(MEMBER_VERSIONS)
-        .with_client_cert_verifier(Arc::new(holder))
+        .with_client_cert_verifier(holder.clone())
         .with_single_cert(chain.clone(), key.clone_key())
         .map_err(CredentialError::of("the certificate"))?;
     let mut client = client_builder(only_ed25519(provider()), MEMBER_VERSIONS)
@@ -53,7 +60,10 @@ pub(crate) fn mutual(
     server.send_tls13_tickets = 0;
     client.resumption = Resumption::disabled();
     client.time_provider = Arc::new(WithinValidity(clock));
-    Ok((Arc::new(server).into(), Arc::new(client).into()))
+    let mut to_anybody = client.clone();
+    to_anybody.dangerous().set_certificate_verifier(holder);
+    let [under_authority, to_anybody] = [client, to_anybody].map(|it| Arc::new(it).into());
+    Ok((Arc::new(server).into(), Connectors { under_authority, to_anybody }))
 }
 
 /// Members' certificates run from 1975 to 4096, and a machine's clock can be outside even that.
@@ -213,6 +223,43 @@ impl ClientCertVerifier for KeyHolder {
     }
 }
 
+/// For fetching what is signed, from a server whose authority this member has yet to learn of.
+impl ServerCertVerifier for KeyHolder {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _name: &ServerName<'_>,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.verify_client_cert(certificate, intermediates, now)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        ClientCertVerifier::verify_tls12_signature(self, message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        ClientCertVerifier::verify_tls13_signature(self, message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        ClientCertVerifier::supported_verify_schemes(self)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -231,7 +278,8 @@ mod tests {
             let (server, client) = mutual(&credentials, clock).unwrap();
             let (near, far) = tokio::io::duplex(1 << 16);
             let name = "ledger-1".try_into().unwrap();
-            let (dialled, accepted) = tokio::join!(client.connect(name, near), server.accept(far));
+            let (dialled, accepted) =
+                tokio::join!(client.under_authority.connect(name, near), server.accept(far));
             dialled.unwrap();
             accepted.unwrap();
         }
@@ -252,7 +300,8 @@ mod tests {
         for (server, kind) in [(member, could_be_one), (web_server.unwrap(), is_none)] {
             let (near, far) = tokio::io::duplex(1 << 16);
             let name = "ledger-1".try_into().unwrap();
-            let (dialled, _) = tokio::join!(client.connect(name, near), server.accept(far));
+            let (dialled, _) =
+                tokio::join!(client.under_authority.connect(name, near), server.accept(far));
             assert_eq!(name_a_stranger(dialled.unwrap_err()).kind(), kind);
         }
     }

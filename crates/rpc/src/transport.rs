@@ -10,7 +10,7 @@ use rootbook_io::{Network, Stream};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::watch;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsAcceptor;
 
 use crate::guarded::Guarded;
 use crate::pool::Pool;
@@ -47,7 +47,7 @@ struct Shared {
 #[derive(Clone)]
 enum Security {
     /// With this member's public key.
-    Mutual(TlsAcceptor, TlsConnector, [u8; 32]),
+    Mutual(TlsAcceptor, tls::Connectors, [u8; 32]),
     /// The public key that this member states.
     Stated([u8; 32]),
     Plain,
@@ -128,9 +128,9 @@ impl Transport {
         Self::new(self.network().clone(), self.name(), self.security(), roster)
     }
 
-    /// The same member, to whom any server with a certificate from the authority will do, even one that is
-    /// shut out. It is only for fetching what is signed, once every key in the roster has been changed.
-    pub fn by_authority_alone(&self) -> Self {
+    /// The same member, to whom whatever answers at a listed address will do, even a stranger. It is
+    /// only for fetching what is signed, once the servers' keys or the authority have changed.
+    pub fn to_anybody(&self) -> Self {
         Self { pins_keys: false, ..self.with_roster((*self.roster()).clone()) }
     }
 
@@ -259,7 +259,8 @@ impl Transport {
             holder.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, stranger))
         };
         let connector = match self.security() {
-            Security::Mutual(_, connector, _) => connector,
+            Security::Mutual(_, connectors, _) if self.pins_keys => connectors.under_authority,
+            Security::Mutual(_, connectors, _) => connectors.to_anybody,
             Security::Stated(own) => {
                 let member = holder(Some(swap_keys(&mut stream, own).await?))?;
                 return Ok((Box::new(stream), member));

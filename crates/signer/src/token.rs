@@ -100,7 +100,11 @@ impl Token {
     /// itself if there was one, or else the first.
     fn on_any_token<T>(&mut self, mut job: impl FnMut(&mut Login) -> Result<T>) -> Result<T> {
         let mut failures = Vec::new();
-        for slot in self.slots()? {
+        let (slots, pin) = (self.slots(), read_pin());
+        // That still wants mending while the token is away.
+        let digest = pin.ok().map(|pin| Digest::of(pin.text.as_bytes()));
+        let is_refused = self.refusals.keys().any(|(_, refused)| Some(*refused) == digest);
+        for slot in if is_refused { slots.with_context(refused) } else { slots }? {
             match self.login(slot).and_then(&mut job) {
                 Ok(done) => return Ok(done),
                 Err(error) => failures.push(error),
@@ -162,18 +166,13 @@ impl Token {
     fn slots(&mut self) -> Result<Vec<Slot>> {
         let module = self.module()?;
         let label = variable(LABEL)?;
-        let digest = Digest::of(read_pin()?.text.as_bytes());
         match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
             Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
             Err(error) => return Err(error).context("the HSM's library does not start"),
         }
         let mut slots = module.get_slots_with_token()?;
         slots.retain(|&slot| module.get_token_info(slot).is_ok_and(|it| it.label() == label));
-        if slots.is_empty() {
-            let is_refused = self.refusals.keys().any(|(_, refused)| *refused == digest);
-            let besides = if is_refused { format!(", and {}", refused()) } else { String::new() };
-            bail!("the HSM has no token {label}{besides}");
-        }
+        ensure!(!slots.is_empty(), "the HSM has no token {label}");
         Ok(slots)
     }
 

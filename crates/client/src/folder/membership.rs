@@ -72,6 +72,8 @@ struct Membership {
     transport: Transport,
     credentials: Option<Credentials>,
     edition: Option<SignedRoster>,
+    /// The last record that was found sound. A full disk may have kept it from the folder.
+    sound: Option<SignedRecord>,
 }
 
 /// It never ends.
@@ -85,7 +87,8 @@ pub fn keep(
     // Read now, since the key may be replaced before the task first runs.
     let credentials = folder.credentials().ok();
     let edition = folder.signed_roster().ok();
-    let own = Membership { folder, transport: transport.clone(), credentials, edition };
+    let own =
+        Membership { folder, transport: transport.clone(), credentials, edition, sound: None };
     own.show();
     transport.record_sync().show(own.folder.records().newest().unwrap_or_default());
     let records = answer_about_records(platform.clone(), own.folder.clone(), transport.clone());
@@ -188,6 +191,7 @@ impl Membership {
         // First, since links that have ended must not go on for want of room on this disk.
         if let Some(last) = self.folder.last_sound(offered, role) {
             self.transport.record_sync().heed(last);
+            self.sound = Some(last.clone());
         }
         match self.folder.take_records(offered, role) {
             Err(error) if self.is_content_without_file(&error) => {}
@@ -250,12 +254,14 @@ impl Membership {
         saved
     }
 
-    /// One that only drops keys counts, since a member with a full disk can keep no record.
+    /// A member with a full disk can keep no record. So the roster of a sound one counts, as does one that
+    /// only drops keys.
     fn may_take_alone(&self, offered: &SignedRoster) -> bool {
         let newest = self.transport.record_sync().newest();
         let only_drops =
             |held: &SignedRoster| offered.roster.keys_dropped_from(&held.roster).is_some();
         newest.is_none_or(|it| it.lets_authority_sign())
+            || self.sound.as_ref().is_some_and(|it| it.record().roster_file == offered.text)
             || self.edition.as_ref().is_some_and(only_drops)
             || self.transport.name() == MONITOR
     }
@@ -383,7 +389,7 @@ async fn keep_asking(
             && let Some(place) = place.checked_rem(servers.len())
         {
             reached!("control: a member has missed a change of a server's key");
-            let server = transport.by_authority_alone().peer(servers[place].name());
+            let server = transport.to_anybody().peer(servers[place].name());
             if follows_records {
                 let _asked_again_next_time = take_records_of(transport, &server).await;
             }
@@ -620,7 +626,8 @@ mod tests {
         folder.write_roster(&written).unwrap();
         let transport =
             Transport::plain(Arc::new(Dials::default()), EXCHANGE, first.roster.clone());
-        let mut own = Membership { folder, transport, credentials: None, edition: Some(first) };
+        let mut own =
+            Membership { folder, transport, credentials: None, edition: Some(first), sound: None };
 
         assert!(own.take(offered.text.as_bytes()).is_err());
         assert_eq!(own.folder.signed_roster().unwrap().text, written.text);
@@ -647,8 +654,13 @@ mod tests {
             // Permissions do not bind root, but nobody can write under a file.
             let folder = folder.with_data(Some(&place.path().join(member::KEY)));
             let transport = Transport::plain(Arc::new(Dials::default()), name, roster.clone());
-            let mut own =
-                Membership { folder, transport, credentials: None, edition: Some(first.clone()) };
+            let mut own = Membership {
+                folder,
+                transport,
+                credentials: None,
+                edition: Some(first.clone()),
+                sound: None,
+            };
 
             assert_eq!(own.take(later.text.as_bytes()).is_ok(), name == MONITOR);
             assert_eq!(own.read_files().is_ok(), name == MONITOR);
@@ -674,7 +686,8 @@ mod tests {
         let old = found(10);
         let new = found(20);
         let transport = Transport::plain(Arc::new(Dials::default()), EXCHANGE, old.roster.clone());
-        let mut own = Membership { folder, transport, credentials: None, edition: Some(old) };
+        let mut own =
+            Membership { folder, transport, credentials: None, edition: Some(old), sound: None };
 
         let read = own.read_files();
         assert_eq!(own.folder.signed_roster().unwrap().text, new.text);

@@ -81,7 +81,11 @@ impl Records {
     }
 
     pub fn newest(&self) -> Result<Option<SignedRecord>> {
-        Ok(self.numbers()?.into_iter().rev().find_map(|number| self.get(number)))
+        Ok(self.newest_first()?.next())
+    }
+
+    pub fn newest_first(&self) -> Result<impl Iterator<Item = SignedRecord>> {
+        Ok(self.numbers()?.into_iter().rev().filter_map(|number| self.get(number)))
     }
 
     /// The number of the record after the newest.
@@ -206,12 +210,26 @@ impl Folder {
         self.write_roster(&SignedRoster::read(&in_force.roster_file)?)
     }
 
-    /// For a folder with none yet, whose owner has been told the digest of one in `chain`.
+    /// For a folder whose owner has been told the digest of one in `chain`, which is sound. That takes the
+    /// place of any records here, such as those that a restore has lost.
     pub fn begin_records(&self, chain: &[SignedRecord], told: Digest, role: Role) -> Result<()> {
         ensure!(chain.iter().any(|it| it.digest() == told), "it lacks the token's control record");
-        let newest = require_chain(chain, None, role)?.expect("it has that record");
+        let newest = chain.last().expect("it has that record");
         let records = self.records();
+        let ledger = |it: &SignedRecord| it.record().trust.ledger;
+        ensure!(
+            records.newest()?.is_none_or(|own| ledger(&own) == ledger(newest)),
+            "{} follows another ledger",
+            self.path.display()
+        );
         let _alone = records.lock()?;
+        // First, so that a run after a kill is not taken for one that has ended.
+        if self.has(member::ROSTER)? {
+            self.remove(member::ROSTER)?;
+        }
+        for number in records.numbers()?.range(chain.len() as u64..) {
+            self.remove(&file_name(*number))?;
+        }
         self.export(newest.record(), true)?;
         chain.iter().try_for_each(|record| records.write(record, role))?;
         self.write_roster(&SignedRoster::of(newest)?)
@@ -289,7 +307,7 @@ impl Folder {
 }
 
 /// Gives the last.
-pub(super) fn require_chain<'a>(
+pub fn require_chain<'a>(
     chain: &'a [SignedRecord],
     mut before: Option<&'a SignedRecord>,
     role: Role,

@@ -37,6 +37,9 @@ pub struct Rotated {
     pub authority: bool,
     /// Nodes that did not answer, so could not be checked.
     pub unchecked: Vec<String>,
+    /// Those of them that run, and have refused their new files, each with the cause.
+    #[serde(skip)]
+    pub refusals: Vec<String>,
 }
 
 impl Control {
@@ -128,7 +131,7 @@ impl Control {
         // Before the administrator's own key changes.
         let transport = self.admin_transport()?;
         let mut members = old.members().to_vec();
-        let mut second_keys = Vec::new();
+        let (mut second_keys, mut refusals) = (Vec::new(), Vec::new());
         for member in &mut members {
             let Some(mut second) = old.second_key(&member.name) else { continue };
             if !member.role.is_auditor() {
@@ -136,7 +139,7 @@ impl Control {
                 let is_silent = unchecked.contains(&member.name);
                 let patience = if is_silent { ANSWER_PATIENCE } else { WRITING_PATIENCE };
                 let (is_written, is_delivered) =
-                    self.put_in_use(&transport, &old, member, new, patience).await?;
+                    self.put_in_use(&transport, &old, member, new, patience, &mut refusals).await?;
                 if is_written && new == second {
                     second = std::mem::replace(&mut member.key, new);
                 }
@@ -149,7 +152,7 @@ impl Control {
         let mut roster = Roster::new(members)?;
         second_keys.into_iter().try_for_each(|(name, key)| roster.set_second_key(&name, key))?;
         self.publish(&roster, &self.trust()?).await?;
-        self.rotated(&roster, unchecked)
+        Ok(Rotated { refusals, ..self.rotated(&roster, unchecked)? })
     }
 
     /// Says whether a folder has `key` in use now, and whether the member's own machine needs no files.
@@ -160,6 +163,7 @@ impl Control {
         member: &Member,
         key: [u8; 32],
         patience: Duration,
+        refusals: &mut Vec<String>,
     ) -> Result<(bool, bool)> {
         let Member { name, .. } = member;
         let folder = self.folder(name);
@@ -188,6 +192,11 @@ impl Control {
         }
         let call = transport.peer(name).post_json(Route::Certificate.path(), &certificates);
         let sent = call.repeatable().timeout(patience).send().await;
+        if let Err(CallError::Refused(why)) = &sent
+            && !self.runs_from_here(name)
+        {
+            refusals.push(format!("{name} runs, but {}", why.message));
+        }
         let is_sent = sent
             .inspect_err(|error| tracing::debug!("{name} has not taken its key: {error}"))
             .is_ok();
@@ -391,7 +400,12 @@ impl Control {
 
     fn rotated(&self, roster: &Roster, unchecked: Vec<String>) -> Result<Rotated> {
         let members = changing(roster).map(|member| member.name.clone()).collect();
-        Ok(Rotated { members, authority: self.is_authority_changing()?, unchecked })
+        Ok(Rotated {
+            members,
+            authority: self.is_authority_changing()?,
+            unchecked,
+            refusals: Vec::new(),
+        })
     }
 }
 

@@ -34,7 +34,7 @@ impl Control {
     /// It has nothing that the others need, so nothing is waited for.
     pub async fn remove_keeper(&self, name: &str) -> Result<()> {
         let _in_turn = self.lock_for_removal()?;
-        let member = self.roster()?.named(name).cloned().or_else(|| self.former_member(name));
+        let member = self.member_ever(name)?;
         ensure!(
             member.is_some_and(|it| it.role == Role::Keeper),
             "there is no keeper named {name}"
@@ -66,7 +66,7 @@ impl Control {
     async fn until_spare(&self, name: &str, role: Role, retry: &mut Retry) -> Result<Option<bool>> {
         let roster = self.roster()?;
         let Some(member) = roster.named(name).filter(|member| member.role == role) else {
-            let former = self.former_member(name).map(|member| member.role);
+            let former = self.member_ever(name)?.map(|member| member.role);
             let has_voted = role == Role::Ledger
                 && self.folder(EXCHANGE).signed_roster()?.ledger_nodes_ever().contains(name);
             ensure!(former == Some(role) || has_voted, "there is no {role} node named {name}");

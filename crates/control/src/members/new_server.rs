@@ -1,5 +1,6 @@
 //! Writing the folder of a new ledger node, keeper, relay or proof server, and listing it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -193,9 +194,13 @@ impl Control {
     /// The first that no member has had.
     fn free_name(&self, role: Role, roster: &Roster) -> Result<String> {
         let edition = self.folder(EXCHANGE).signed_roster()?;
-        let taken = edition.ledger_nodes_ever();
+        let mut taken =
+            BTreeSet::from_iter(edition.ledger_nodes_ever().into_iter().map(str::to_owned));
+        for record in self.records().newest_first()? {
+            taken.extend(record.roster().with_role(role).map(|member| member.name.clone()));
+        }
         for name in (1..).map(|number| format!("{role}-{number}")) {
-            if self.is_name_free(&name, roster)? && !taken.contains(&*name) {
+            if self.is_name_free(&name, roster)? && !taken.contains(&name) {
                 return Ok(name);
             }
         }

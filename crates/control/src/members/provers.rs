@@ -30,10 +30,9 @@ impl Control {
         let _in_turn = self.lock_for_removal()?;
         let _alone = self.begin_change()?;
         let old = self.roster()?;
-        let prover = old.named(name).cloned().or_else(|| self.former_member(name));
-        let prover = prover.filter(|member| member.role == Role::Prover);
+        let prover = self.member_ever(name)?.filter(|member| member.role == Role::Prover);
         let prover = prover.with_context(|| format!("{name} is not a proof server"))?;
-        let keys = Vec::from_iter([prover.key].into_iter().chain(old.second_key(name)));
+        let keys = self.keys_ever_of(&prover)?;
         let roster = old.without_keys(&keys);
         if let Some(gap) =
             self.slicing()?.gap(roster.with_role(Role::Prover).map(|one| one.slices()))

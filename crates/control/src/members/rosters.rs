@@ -3,6 +3,7 @@
 //!
 //! Everybody else, and whoever was down, [fetches them](crate::membership) from those.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -104,10 +105,29 @@ impl Control {
         SignedRoster::sign_with(roster, Some(trust), number, Some(&before), authority.key())
     }
 
-    /// As its own folder lists it. Nothing rewrites that once it is removed, so a removal that was cut
-    /// short can be told from a wrong name.
-    pub(crate) fn former_member(&self, name: &str) -> Option<Member> {
+    /// As its own folder lists it. Nothing rewrites that once it is removed, and an earlier release made no record.
+    pub(crate) fn member_by_its_folder(&self, name: &str) -> Option<Member> {
         self.folder(name).roster().ok()?.named(name).cloned()
+    }
+
+    /// As it is listed, or last was. So a removal that was cut short can be told from a wrong name.
+    pub(crate) fn member_ever(&self, name: &str) -> Result<Option<Member>> {
+        let listed = self.roster()?.named(name).cloned();
+        let records = self.records();
+        let mut recorded =
+            records.newest_first()?.filter_map(|it| it.roster().named(name).cloned());
+        Ok(listed.or_else(|| recorded.next()).or_else(|| self.member_by_its_folder(name)))
+    }
+
+    /// All that it has had since it was last added, since a leak may be from before a renewal.
+    pub(crate) fn keys_ever_of(&self, Member { name, key, .. }: &Member) -> Result<Vec<[u8; 32]>> {
+        let keys_in =
+            |roster: &Roster| Some([Some(roster.named(name)?.key), roster.second_key(name)]);
+        let records = self.records();
+        let recorded = records.newest_first()?.map(|it| keys_in(it.roster()));
+        let recorded = recorded.skip_while(Option::is_none).map_while(|keys| keys);
+        let keys = recorded.chain(keys_in(&self.roster()?)).flatten().flatten();
+        Ok(Vec::from_iter(BTreeSet::from_iter(keys.chain([*key]))))
     }
 }
 

@@ -100,7 +100,8 @@ impl Control {
     async fn resume_unsplit(&self, head: &str) -> Result<Split> {
         let mut replaced = Vec::new();
         for entry in fs::read_dir(self.path())? {
-            let former = entry?.file_name().to_str().and_then(|name| self.former_member(name));
+            let former =
+                entry?.file_name().to_str().and_then(|name| self.member_by_its_folder(name));
             replaced.extend(former.filter(|it| it.head() == Some(head)).map(|it| it.name));
         }
         ensure!(!replaced.is_empty(), "{head} is not split");

@@ -211,6 +211,11 @@ fn admit(caller: &Caller, name: &str) -> Result<(), Refusal> {
         Some(Name::Document(Document::Evidence, ..)) if !is_insider => {
             Err(Refusal::forbidden("evidence names who found it, so it is the exchange's"))
         }
+        Some(Name::Document(Document::Control | Document::Approval, ..))
+            if caller.role.is_auditor() || caller.is_desk() =>
+        {
+            Err(Refusal::forbidden("that tells of the limits on batches, so it is the exchange's"))
+        }
         Some(_) => Ok(()),
     }
 }

@@ -1,12 +1,13 @@
 //! The exchange's calls: tickets, batches, outcomes and changes of key.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use rootbook_protocol::{Digest, PublicKey};
 use rootbook_raft::Term;
-use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Route, StatusCode, reply};
+use rootbook_rpc::{self as rpc, BodyReader, Refusal, Response, Role, Route, StatusCode, reply};
 use rootbook_submit::api::{
     AFTER_ROWS_HEADER, Answer, CLOCK_HEADER, FLOWS_HEADER, KeyChange, MaxRows, OutcomeQuery,
     Position, ROUND_TRIPS_HEADER, RoundTrips, StopNotice, TIME_HEADER, Ticket, TicketQuery,
@@ -266,6 +267,10 @@ pub async fn change_key(node: &Node, KeyChange { key }: KeyChange) -> Result<Res
         status.signing_keys.contains(&key).then_some(()).ok_or_else(lacks)
     };
     let members = node.log.members().borrow().clone();
-    try_join_all(members.polled().map(str::to_owned).map(holds_key)).await?;
+    // One that has joined is not in the log until it has run.
+    let roster = node.transport.roster();
+    let listed = roster.with_role(Role::Ledger).map(|member| member.name.as_str());
+    let names = BTreeSet::from_iter(members.polled().chain(listed).map(str::to_owned));
+    try_join_all(names.into_iter().map(holds_key)).await?;
     leader.decide(Record::ChangeKey { key }).await?.map(|_| reply::empty()).ok_or_else(deposed)
 }

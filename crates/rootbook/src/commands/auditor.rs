@@ -13,7 +13,8 @@ use serde_json::json;
 use super::{ClusterFlag, heads};
 use crate::output::{Output, note};
 
-const PUBLISH_THE_FILES: &str = "Publish trust.json, with any earlier-trust/ for older receipts.";
+pub const PUBLISH_THE_FILES: &str = "Publish trust.json, with any earlier-trust/ for older receipts. Send \
+    each auditor that follows no control record the trust.json in its folder here.";
 
 #[derive(Subcommand)]
 pub enum Auditor {

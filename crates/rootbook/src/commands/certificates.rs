@@ -57,8 +57,16 @@ impl Certificates {
                     cluster.change(async |it| it.renew_certificates(&names).await).await?;
                 ensure!(
                     is_whole,
-                    "the old keys still count, since {} did not take the change: run this again once it runs",
-                    rotated.unchecked.join(", ")
+                    "the old keys still count, since {} did not take the change: {}",
+                    rotated.unchecked.join(", "),
+                    match rotated.refusals.is_empty() {
+                        true => "run this again once it runs".to_owned(),
+                        false => format!(
+                            "{}. Copy key.pem, cert.pem and any public-*.pem from its folder here to its \
+                             machine, and run `certificates retire`",
+                            rotated.refusals.join("; ")
+                        ),
+                    }
                 );
                 (
                     rotated,
@@ -83,7 +91,7 @@ impl Certificates {
                 // A job that has not run since `add` knows none of the new keys, so it can fetch
                 // no roster. And `*.pem` would take the authority's key off this machine.
                 "Servers have been sent theirs. To any other's machine, and to one that is named below, copy its \
-                 key.pem, cert.pem, roster.toml and any public-*.pem. Then run `certificates retire`.",
+                 key.pem, cert.pem, ca.pem, roster.toml and any public-*.pem. Then run `certificates retire`.",
             ),
             Self::Retire(Step { cluster }) => (
                 cluster.change(Control::retire_certificates).await?,
@@ -96,8 +104,10 @@ impl Certificates {
             false => format!("{done} {}.\n{next}", rotated.members.join(", ")),
         };
         if !rotated.unchecked.is_empty() {
-            text += &format!("\nDown, so not checked: {}.", rotated.unchecked.join(", "));
+            let why = if rotated.refusals.is_empty() { "Down, so not" } else { "Not" };
+            text += &format!("\n{why} checked: {}.", rotated.unchecked.join(", "));
         }
+        text.extend(rotated.refusals.iter().map(|refusal| format!("\n{refusal}.")));
         output.print(rotated, text)
     }
 }

@@ -11,7 +11,8 @@ use rootbook_rpc::{NodeKey, Signer};
 use serde_json::json;
 
 use super::ClusterFlag;
-use crate::output::{Output, time};
+use super::auditor::PUBLISH_THE_FILES;
+use crate::output::{Output, note, time};
 
 #[derive(Subcommand)]
 pub enum Control {
@@ -102,10 +103,14 @@ impl Control {
             Self::Sign(Sign { cluster, proposal, show }) => {
                 let record = read_proposal(&proposal)?;
                 let cluster = cluster.control()?;
+                let published = cluster.trust()?;
                 let change = match show {
                     true => cluster.catch_up().await.and_then(|()| cluster.describe(&record))?,
                     false => cluster.countersign(record).await?,
                 };
+                if !show && cluster.trust()? != published {
+                    note(PUBLISH_THE_FILES);
+                }
                 output.print(&change, describe(&change))
             }
             Self::Apply(Apply { cluster, file }) => {
@@ -113,10 +118,7 @@ impl Control {
                 // It may be trust.json itself, which is then put back until the record has the edit.
                 let _told_again_if_it_lasts = cluster.control()?.begin_change().map(drop);
                 cluster.change(async |it| it.apply_trust(&edited).await).await?;
-                output.print(
-                    json!({}),
-                    "It is in force. Publish trust.json and earlier-trust/ again.",
-                )
+                output.print(json!({}), format!("It is in force. {PUBLISH_THE_FILES}"))
             }
         }
     }

@@ -12,7 +12,7 @@ use rootbook_control::{Control, NewServer, join};
 use serde_json::json;
 
 use super::{ClusterFlag, SiteFlag};
-use crate::output::Output;
+use crate::output::{Output, note};
 
 #[derive(Args)]
 pub struct Join {
@@ -47,8 +47,20 @@ pub(super) async fn invite(
     server: NewServer<'_>,
     output: Output,
 ) -> Result<ExitCode> {
-    let add = async |it: &Control| site.place(it, server.at, it.invite(server)).await;
-    let token = cluster.change(add).await?;
+    let mut made = None;
+    let add = async |it: &Control| {
+        made = Some(site.place(it, server.at, it.invite(server)).await?);
+        Ok(())
+    };
+    let spread = cluster.change(add).await;
+    // The server is listed by now, and a repeat could not give its token again.
+    let Some(token) = made else { return spread.map(|()| ExitCode::FAILURE) };
+    if let Err(cause) = spread {
+        note(format_args!(
+            "The token works once a ledger node has the change, so do not add it again: {}",
+            cause.to_string().trim_end_matches(", and run this again")
+        ));
+    }
     let name = &token.name;
     let text = format!("Added {name}. {}", how_to_join(&token));
     output.print(json!({ "name": name, "token": token.to_string() }), text)

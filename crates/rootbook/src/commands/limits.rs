@@ -115,7 +115,7 @@ pub struct Approve {
 
 impl Approve {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
-        let approver = Approver::open(&self.cluster.path)?;
+        let approver = Approver::open(&self.cluster.path).await?;
         let Some(file) = &self.file else { return withdraw(&approver, self.id, output).await };
         let batch = read_batch(self.notation.open(file)?, MAX_ROWS);
         let rows = batch.map_err(|error| in_file(error.into(), file))?.rows;

@@ -20,6 +20,8 @@ mod crowded_bucket;
 mod dates;
 mod disasters;
 mod etcd;
+mod following;
+mod former_members;
 mod from_the_store;
 mod from_trees;
 mod gateway;

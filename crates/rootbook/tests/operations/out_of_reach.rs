@@ -26,7 +26,7 @@ pub fn running_out_of_reach(shell: Shell) -> Site {
     site
 }
 
-fn invite(shell: &Shell, kind: &str) -> (String, String) {
+pub fn invite(shell: &Shell, kind: &str) -> (String, String) {
     let added =
         shell.run(&format!("{kind} add -c c --at 127.0.0.1:{} --invite --json", own_ports()));
     let added = added.json(0);
@@ -37,14 +37,14 @@ fn text(field: &Value) -> String {
     field.as_str().unwrap().to_owned()
 }
 
-fn join_and_start(site: &Site, (name, token): (String, String)) {
+pub fn join_and_start(site: &Site, (name, token): (String, String)) {
     let joined = site.shell.run(&format!("join machines/{name} --token {token} --json"));
     assert_eq!(joined.json(0)["name"], name);
     site.start(&name);
     site.shell.wait_for_node(&name, "ready", None);
 }
 
-fn wait_until_followed(site: &Site, name: &str) {
+pub fn wait_until_followed(site: &Site, name: &str) {
     let same = |file| {
         site.shell.read(&format!("machines/{name}/{file}"))
             == site.shell.read(&format!("c/monitor/{file}"))

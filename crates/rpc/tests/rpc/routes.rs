@@ -206,7 +206,7 @@ fn an_admin_in_the_roster_takes_from_the_exchange_all_that_changes_the_cluster()
 
     assert_eq!(
         allowed(&member(APPROVER, Role::Exchange), &admin),
-        [Route::Approve, Route::Status].into()
+        [Route::Approve, Route::Records, Route::Status].into()
     );
 
     // An earlier release let an auditor have that name.

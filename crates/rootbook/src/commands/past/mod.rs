@@ -134,6 +134,9 @@ impl MemberFlags {
 
 impl Asker {
     async fn exchange(cluster: Cluster, way: Way) -> Result<Self> {
+        if !matches!(way, Way::Offline) {
+            cluster.follow().await?;
+        }
         let past = cluster.past_by(way).await?;
         Ok(Self { past, trust: cluster.trust()?, identity: Identity::Exchange(cluster) })
     }
