@@ -160,7 +160,6 @@ These were read in the code, unless they say that they were seen.
 | An interrupted `split-keys` from 0.3.0 leaves a `trust.json.edited` that nobody edited. | Seen at 42 of 88 points. |
 | `pin --keep 6m` is six minutes, where `retention` refuses that unit. | Read. |
 | `restore` from a copy of `c` from before a `move` keeps that node's old `listen`. | Read. |
-| `remove` after an interrupted `add` may lose to that `add`, which lands later. | Read. |
 | `limits --approvals` sorts by each leader's clock, so a withdrawal may be listed after a later approval. | Read. |
 | A proof server does not repeat a failed save of the links' keys until they change. | Read. |
 | A full ledger node gives up its log on others' word that they hold a position, which a node that has only copied a checkpoint can give. So a batch could be left on one disk. It takes a node that was down past the purge too. | Read, in `raft`'s `full_disk.rs`. |
