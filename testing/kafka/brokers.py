@@ -25,7 +25,7 @@ from confluent_kafka.admin import (
 
 HERE = Path(__file__).resolve().parent
 SCRIPT = HERE.parents[1] / "scripts/kafka-broker"
-PORT = int(os.environ.get("ROOTBOOK_PORT", 21_000))
+PORT = int(os.environ.get("ROOTBOOK_PORT", "21000"))
 TOPIC = "trades"
 # librdkafka would report each broker that a fault takes away.
 QUIET = {"log_level": 0, "error_cb": lambda _: None}

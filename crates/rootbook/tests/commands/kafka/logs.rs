@@ -66,6 +66,7 @@ fn aborted_events_are_left_out_through_moved_leaders_and_new_partitions() {
     let _running = shell.start(&connector(&broker, ""));
     let cut = |broker: &Broker| Cut::decode(&last_note(&shell, broker)).unwrap();
     eventually("the debit is held", || cut(&broker).held().count() == 1);
+    broker.nodes.stop(1);
     broker.nodes.start(&[1], &[]);
     broker.add_partitions(4);
     eventually("the new partition is read", || cut(&broker).partitions.len() == 4);
@@ -159,10 +160,10 @@ fn a_topic_that_was_compacted_stops_it_and_one_skip_passes_every_gap() {
         let batch = [("a", "lee"), ("gone too", "kim"), ("b", "kim")];
         broker.send_records(batch.map(|(id, key)| keyed(partition, id, key)));
     }
-    broker.configure("min.cleanable.dirty.ratio", "0.0");
-    broker.configure("cleanup.policy", "compact");
     // The cleaner leaves the newest segment alone, and a much later record begins another.
     broker.configure("segment.ms", "60000");
+    broker.configure("min.cleanable.dirty.ratio", "0.0");
+    broker.configure("cleanup.policy", "compact");
     let later = UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(600);
     for partition in 0..2 {
         broker.send_record(keyed(partition, "c", "max").timestamp(later.as_millis() as i64));
