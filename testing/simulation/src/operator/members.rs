@@ -210,9 +210,23 @@ impl Operator<'_> {
                 // The exchange's folder may have been put back when this one was made or passed over.
                 self.name_newest_anchor(&Path::new(CLUSTER).join(&member.name))?;
             }
+            self.repeat_unconfirmed_enrolment(member).await?;
             self.run_newcomer(member)?;
         }
         Ok(())
+    }
+
+    /// An enrolment that failed says to run it again, and its record may have landed meanwhile.
+    async fn repeat_unconfirmed_enrolment(&mut self, member: &Member) -> Result<()> {
+        let roster_file = Path::new(CLUSTER).join(&member.name).join("roster.toml");
+        if !member.role.is_auditor() || !matches!(roster_file.try_exists(), Ok(false)) {
+            return Ok(());
+        }
+        let trust = self.cluster.trust()?;
+        let listed = trust.auditors.iter().find(|it| it.name == member.name);
+        let Some(listed) = listed else { return Ok(()) };
+        let auditor = Auditor { groups: Vec::new(), ..listed.clone() };
+        self.cluster.enrol(&Newcomer { auditor, part: None }, Some(trust.require[0].at_least)).await
     }
 
     pub async fn retire(&self, process: &Process) {
