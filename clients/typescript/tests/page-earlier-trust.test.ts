@@ -60,6 +60,21 @@ test("each time has its balance, and its receipt verifies with the trust file th
   assert.equal(await visit.failure(), "too few cosigners", "the newest batch is held to the newest file");
 });
 
+test("an auditor that has left a group still counts in it for the batches before", async (t) => {
+  const visit = await Visit.begin(t, browser);
+  let leftAfter = 4;
+  await visit.page.route("**/v1/trust", async (route) => {
+    const served = await (await route.fetch()).text();
+    const marks = `toward-2-of-firms", "left-after-${leftAfter}-group-firms"`;
+    await route.fulfill({ body: served.replaceAll(/toward-[^"]*"/g, marks) });
+  });
+  await visit.open(`${link}&batch=3`);
+  assert.deepEqual(await visit.balances(), [["BTC", "3"]]);
+  leftAfter = 2;
+  await visit.paste(`${link}&batch=3`);
+  assert.equal(await visit.failure(), "too few cosigners");
+});
+
 test("the user's own trust file stands alone, and is blamed if it is of another time", async (t) => {
   const statement = operate("statement kim --from-batch 1 --to-batch 4");
   const receipt = operate("prove kim BTC --batch 3");

@@ -1,7 +1,7 @@
 import { countsFor, fewestNamesOnAnySlice, type Attested, type Tally, type Vote } from "../verifier/attested.js";
 import { countsAt, DUE_FROM, type Trust } from "../verifier/trust.js";
 import { card, html, icon, quoted } from "./dom.js";
-import { EARLIER_TERM } from "./earlier-trust.js";
+import { EARLIER_TERM, LEFT_GROUP } from "./earlier-trust.js";
 import { count, requirement } from "./words.js";
 
 /** A longer list starts folded away. */
@@ -24,7 +24,7 @@ function auditorRow(name: string, votes: Vote[], sliceBits: number): HTMLElement
   const groups = new Set(
     votes
       .flatMap(({ auditor }) => auditor.groups)
-      .filter((group) => !DUE_FROM.test(group) && !EARLIER_TERM.test(group)),
+      .filter((group) => ![DUE_FROM, EARLIER_TERM, LEFT_GROUP].some((mark) => mark.test(group))),
   );
   const tags = [...groups].map((group) => html("span", { class: "tag" }, quoted(group)));
   const checked = votes.every((vote) => countsFor({ open: true, group: null }, vote)) ? "root and totals" : "root";

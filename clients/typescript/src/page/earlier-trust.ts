@@ -9,6 +9,8 @@ import { isFromServer, type TrustFile } from "./trust-file.js";
 
 /** A group that records the batches for which an earlier file counted an auditor, and what that file required. */
 export const EARLIER_TERM = /^counted-(\d{1,19})-to-(\d{1,19})-toward-((?:\d{1,9}(?:-open)?(?:-of-[^,]*)?(?:,|$))*)$/;
+/** Earlier files that end by then have the auditor in that group. */
+export const LEFT_GROUP = /^left-after-(\d{1,19})-group-([^]*)$/;
 const WITH_RETIRED_KEYS = "trust-with-retired-keys.json";
 const REQUIREMENT = /(\d+)(-open)?(?:-of-([^,]*))?/g;
 
@@ -57,7 +59,11 @@ function onTerms(file: TrustFile, { last, demand }: Term): TrustFile {
   const auditors = file.trust.auditors.flatMap((auditor) => {
     const own = termsIn(auditor.groups).find((term) => term.last === last && term.demand === demand);
     if (!own) return [];
-    const groups = [...auditor.groups.filter((group) => !FROM_BATCH.test(group)), `from-batch-${own.first}`];
+    const left = auditor.groups.flatMap((mark) => {
+      const [, until, group = ""] = LEFT_GROUP.exec(mark) ?? [];
+      return until && BigInt(until) >= last && !auditor.groups.includes(group) ? [group] : [];
+    });
+    const groups = [...auditor.groups.filter((group) => !FROM_BATCH.test(group)), ...left, `from-batch-${own.first}`];
     const { lastBatch } = auditor;
     return [{ ...auditor, groups, lastBatch: lastBatch !== null && lastBatch < last ? lastBatch : last }];
   });
