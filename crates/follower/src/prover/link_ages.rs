@@ -43,6 +43,8 @@ struct Known {
     second: ClockReading,
     /// The time that both had reached at the last look, once the ledger nodes have been heard.
     agreed: Option<ClockReading>,
+    /// The machine restarted with its clock behind, so any time may have passed. The ledger can tell.
+    is_adrift: bool,
     /// The latest of those.
     reached_ms: u64,
     /// By the newest header, or as far as the last run may have come. An old header says nothing more,
@@ -56,6 +58,7 @@ struct Known {
 struct Saved {
     second_ms: u64,
     uptime: Option<(Vec<u8>, Duration)>,
+    is_adrift: bool,
     reached_ms: u64,
     ended_ms: u64,
 }
@@ -84,7 +87,7 @@ impl LinkAges {
             Err(if ended_ms < own_ms.max(known.second.now_ms()) { expired() } else { unsure() })
         } else if has_expired_by(if do_agree { latest } else { earliest }) {
             Err(expired())
-        } else if has_expired_by(latest) {
+        } else if has_expired_by(latest) || known.is_adrift {
             Err(unsure())
         } else if issued_ms <= latest.saturating_add(MOST_AHEAD_MS) {
             Ok(Duration::from_millis(latest.saturating_sub(issued_ms)))
@@ -128,14 +131,14 @@ impl LinkAges {
         reader: &Reader,
     ) -> Infallible {
         let sync = transport.record_sync();
+        let header_ms = || reader.newest().map_or(0, |it| it.published().header().time_ms);
         let mut has_warned = false;
         sync.until_links_expire().await;
         let saved = checked_file::read(host, FILE).await.unwrap_or_default();
-        let mut known = Known::from(&saved, &*self.clock);
+        let mut known = Known::from(&saved, header_ms(), &*self.clock);
         loop {
             let theirs = ledger_time(transport, LEDGER_PATIENCE).await;
-            let header_ms = reader.newest().map_or(0, |it| it.published().header().time_ms);
-            known.look(self.clock.unix_ms(), theirs, header_ms);
+            known.look(self.clock.unix_ms(), theirs, header_ms());
             // Only by a setting that still held after that time. Under one that has been made longer, it
             // would end links that were issued since.
             if let Some(agreed_ms) = theirs.and(known.agreed).map(ClockReading::now_ms)
@@ -159,11 +162,12 @@ impl LinkAges {
 }
 
 impl Known {
-    fn from(saved: &Saved, clock: &dyn Clock) -> Self {
+    fn from(saved: &Saved, header_ms: u64, clock: &dyn Clock) -> Self {
         // Unless the machine has restarted too, its stopwatch says how long ago that was.
         let away = saved.uptime.as_ref().zip(clock.uptime()).and_then(|((name, then), now)| {
             now.elapsed.checked_sub(*then).filter(|_| now.clock_name == *name)
         });
+        let passed_ms = saved.reached_ms.max(header_ms);
         let second_ms = match away {
             Some(away) => saved.second_ms.saturating_add(away.as_millis() as u64),
             None => saved.second_ms.max(clock.unix_ms()),
@@ -171,6 +175,7 @@ impl Known {
         Self {
             second: ClockReading::new(second_ms),
             agreed: None,
+            is_adrift: away.map_or(clock.unix_ms() + WORKING_MS < passed_ms, |_| saved.is_adrift),
             reached_ms: saved.reached_ms,
             past_ms: saved.reached_ms.saturating_add(UNSAVED_MS),
             ended_ms: saved.ended_ms,
@@ -181,6 +186,7 @@ impl Known {
         Saved {
             second_ms: self.second.now_ms(),
             uptime: clock.uptime().map(|it| (it.clock_name, it.elapsed)),
+            is_adrift: self.is_adrift,
             reached_ms: self.reached_ms,
             ended_ms: self.ended_ms,
         }
@@ -197,7 +203,7 @@ impl Known {
         let header_ms = header_ms.saturating_sub(WORKING_MS);
         self.past_ms = self.past_ms.max(header_ms);
         if let Some(theirs) = theirs {
-            self.second = theirs;
+            (self.second, self.is_adrift) = (theirs, false);
         } else if self.second.now_ms() < header_ms {
             self.second = ClockReading::new(header_ms);
         }

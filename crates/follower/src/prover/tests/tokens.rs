@@ -214,8 +214,10 @@ async fn an_expired_link_stays_so_when_every_clock_goes_back_and_after_a_restart
         let running = Running::spawn_on(&ledger, own, host, settings);
         eventually(async || running.server.ready().await.ok()).await;
         expiring(&ledger, &running.transport, Some(HOUR_MS));
-        eventually(async || (of_age(&running, 30).await == 200).then_some(())).await;
-        assert_eq!(of_age(&running, 61).await, 401);
+        eventually(async || (of_age(&running, 61).await == 401).then_some(())).await;
+        // Its clock is behind, so with no ledger node it cannot tell how long it was away.
+        let expected = if is_ledger_down { 503 } else { 200 };
+        eventually(async || (of_age(&running, 0).await == expected).then_some(())).await;
         running.stop().await;
     }
 }
