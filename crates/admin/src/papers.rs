@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use rootbook_io::{Disk, Host, Lane};
+use rootbook_io::{Damage, Disk, Host, Lane};
 use rootbook_protocol::{BatchNumber, Digest};
 use rootbook_store::{Document, History, HistoryError, Kept, Name};
 
@@ -60,15 +60,27 @@ impl Sheet {
     }
 }
 
+fn read_one(folder: &dyn Disk, prefix: &str, file: &str) -> Option<Sheet> {
+    let name = Name::parse(&file.strip_prefix(prefix)?.replace('+', "/"))?;
+    let Name::Document(kind, number, _) = name else { return None };
+    let copy = Sheet { kind, number, bytes: folder.read(file).ok()??.into() };
+    (copy.name() == name).then_some(copy)
+}
+
 /// The sound ones, each kind in order.
 fn read_all(folder: &dyn Disk, prefix: &str) -> io::Result<Vec<Sheet>> {
-    let read = |file: String| {
-        let name = Name::parse(&file.strip_prefix(prefix)?.replace('+', "/"))?;
-        let Name::Document(kind, number, _) = name else { return None };
-        let copy = Sheet { kind, number, bytes: folder.read(&file).ok()??.into() };
-        (copy.name() == name).then_some(copy)
+    Ok(folder.list()?.iter().filter_map(|file| read_one(folder, prefix, file)).collect())
+}
+
+/// Blocks.
+pub fn check_papers(data: &dyn Disk) -> io::Result<Vec<Damage>> {
+    let Some(folder) = data.existing_folder(FOLDER)? else { return Ok(Vec::new()) };
+    let is_damaged = |file: &String| {
+        !file.ends_with(".draft")
+            && ["", WAITING].iter().all(|prefix| read_one(&*folder, prefix, file).is_none())
     };
-    Ok(folder.list()?.into_iter().filter_map(read).collect())
+    let damage = |file| Damage::in_whole(format!("{FOLDER}/{file}"), "it fails its digest");
+    Ok(folder.list()?.into_iter().filter(is_damaged).map(damage).collect())
 }
 
 /// For the read-only disk of a node that may never run again.

@@ -4,7 +4,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use rootbook_io::{Host, Lane};
+use rootbook_io::{Damage, Disk, Host, Lane};
 use rootbook_protocol::SignedHeader;
 use rootbook_rpc::header::HeaderMap;
 use rootbook_rpc::{CallError, Method, Peer, Request, Response, Role, Route, reply};
@@ -49,17 +49,24 @@ pub fn answer_rollback_check(
     })
 }
 
+fn kept_fence(file: &[u8]) -> Option<u64> {
+    let index = u64::from_be_bytes(*file.first_chunk()?);
+    (*file == *encoded(index)).then_some(index)
+}
+
+/// Blocks.
+pub(crate) fn check_fence(data: &dyn Disk) -> std::io::Result<Option<Damage>> {
+    let damaged = data.read(FENCE_FILE)?.filter(|file| kept_fence(file).is_none());
+    Ok(damaged.map(|_| Damage::in_whole(FENCE_FILE, "it fails its check")))
+}
+
 /// The newest fence that ledger nodes have told a relay of.
 pub(crate) struct NewestFence(watch::Sender<u64>);
 
 impl NewestFence {
     pub async fn read(host: &Host) -> Self {
         let disk = host.disk.clone();
-        let read = move || {
-            let kept = disk.read(FENCE_FILE).ok()??;
-            let index = u64::from_be_bytes(*kept.first_chunk()?);
-            (kept == encoded(index)).then_some(index)
-        };
+        let read = move || kept_fence(&disk.read(FENCE_FILE).ok()??);
         Self(watch::Sender::new(host.workers.run(Lane::Disk, read).await.unwrap_or(0)))
     }
 

@@ -19,9 +19,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rootbook_feed::Batch;
-use rootbook_io::{Disk, File, Host, Lane};
+use rootbook_io::{Damage, Disk, File, Host, Lane};
 use rootbook_protocol::{
-    AssetList, BatchNumber, Encoded, Form, PROVABLE_ROOTS, Published, Reader, SliceRange,
+    AssetList, BatchNumber, Digest, Encoded, Form, PROVABLE_ROOTS, Published, Reader, SignedHeader,
+    SliceRange,
 };
 use rootbook_replica::{AcceptedBatches, SavedBatches};
 use rootbook_store::History;
@@ -110,27 +111,51 @@ impl LastBatches {
         let mut reader = Reader::new(&front);
         let published = Published::read(&mut reader).ok()?;
         let assets = AssetList::read(&mut reader).ok()?;
-        let (mut offset, mut places) = (4 + front.len() as u64, Vec::new());
-        while let slice = number_at(file, offset).ok()?
-            && slice != u64::from(HEADS)
-        {
-            let length = number_at(file, offset + 4).ok()?;
-            places.push((slice as usize, offset + 8, length as usize));
-            offset += 8 + length;
-        }
-        let heads = sized_at(file, offset + 4).ok()?;
+        let (places, heads_at) = places_in(file, &front).ok()?;
+        let heads = sized_at(file, heads_at?).ok()?;
         if file.size().ok()? < least_bytes(from_changes, &published, places.len()) {
             return None;
         }
-        let mut slices = Vec::new();
         let parts = places.into_iter().zip(heads.chunks(Form::Open.head_bytes()));
-        for ((_, offset, length), head) in parts.filter(|((it, ..), _)| range.contains(*it)) {
-            let mut delta = vec![0; head.len() + length];
-            delta[..head.len()].copy_from_slice(head);
-            file.read_at(offset, &mut delta[head.len()..]).ok()?;
-            slices.push(delta.into());
-        }
+        let wanted = parts.filter(|(place, _)| range.contains(place.slice));
+        let slices = wanted.map(|(place, head)| Some(place.delta(file, head).ok()?.into()));
+        let slices = slices.collect::<Option<_>>()?;
         Some(Batch { range, ..Batch::whole(Arc::new(published), Arc::new(assets), slices) })
+    }
+
+    /// Holds each file against its own header, and that against `is_signed`.
+    pub fn check(&self, is_signed: impl Fn(&SignedHeader) -> bool) -> io::Result<Vec<Damage>> {
+        let is_sound = |&batch: &BatchNumber| self.is_sound(batch, &is_signed) == Some(true);
+        let damage = |batch| {
+            let file = format!("{LAST_BATCHES_FOLDER}/{batch}");
+            Damage::in_whole(file, "it is not the delta that the ledger signed")
+        };
+        Ok(self.batches()?.into_iter().filter(|it| !is_sound(it)).map(damage).collect())
+    }
+
+    fn is_sound(
+        &self,
+        batch: BatchNumber,
+        is_signed: impl Fn(&SignedHeader) -> bool,
+    ) -> Option<bool> {
+        let file = &*self.open(batch).ok()?;
+        let front = sized_at(file, 0).ok()?;
+        let mut reader = Reader::new(&front);
+        let published = Published::read(&mut reader).ok()?;
+        let assets = AssetList::read(&mut reader).ok()?;
+        let (places, heads_at) = places_in(file, &front).ok()?;
+        // An earlier release wrote no heads, and only a restore can then check the records.
+        let heads = heads_at.map(|offset| sized_at(file, offset)).transpose().ok()?;
+        let head_bytes = Form::Open.head_bytes();
+        let mut is_sound = published.batch() == batch
+            && is_signed(&published.signed)
+            && assets.digest() == published.header().assets
+            && heads.as_ref().is_none_or(|heads| heads.len() == places.len() * head_bytes);
+        for (place, head) in places.iter().zip(heads.iter().flat_map(|it| it.chunks(head_bytes))) {
+            is_sound &= Digest::of(&place.delta(file, head).ok()?)
+                == published.table.get(place.slice)?.open;
+        }
+        Some(is_sound)
     }
 
     fn open(&self, batch: BatchNumber) -> io::Result<Arc<dyn File>> {
@@ -255,6 +280,36 @@ pub(crate) fn encode_front(published: &Published, assets: &AssetList) -> Vec<u8>
     let mut bytes = published.encode();
     assets.write(&mut bytes);
     bytes
+}
+
+/// Of one slice's records in a file.
+struct Place {
+    slice: usize,
+    offset: u64,
+    length: usize,
+}
+
+impl Place {
+    fn delta(&self, file: &dyn File, head: &[u8]) -> io::Result<Vec<u8>> {
+        let mut delta = vec![0; head.len() + self.length];
+        delta[..head.len()].copy_from_slice(head);
+        file.read_at(self.offset, &mut delta[head.len()..]).map(|()| delta)
+    }
+}
+
+/// With the offset of the heads, if it has any.
+fn places_in(file: &dyn File, front: &[u8]) -> io::Result<(Vec<Place>, Option<u64>)> {
+    let (mut offset, mut places) = (4 + front.len() as u64, Vec::new());
+    while offset != file.size()? {
+        let slice = number_at(file, offset)?;
+        if slice == u64::from(HEADS) {
+            return Ok((places, Some(offset + 4)));
+        }
+        let length = number_at(file, offset + 4)?;
+        places.push(Place { slice: slice as usize, offset: offset + 8, length: length as usize });
+        offset += 8 + length;
+    }
+    Ok((places, None))
 }
 
 fn listed(folder: &dyn Disk) -> io::Result<BTreeSet<BatchNumber>> {

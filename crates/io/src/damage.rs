@@ -12,6 +12,11 @@ pub struct Damage {
 }
 
 impl Damage {
+    /// For a file that is sound or not as a whole.
+    pub fn in_whole(file: impl Into<String>, problem: impl ToString) -> Self {
+        Self { file: file.into(), offset: 0, problem: problem.to_string() }
+    }
+
     pub fn new(folder: &str, name: &str, offset: u64, problem: impl ToString) -> Self {
         Self { file: format!("{folder}/{name}"), offset, problem: problem.to_string() }
     }

@@ -1,5 +1,7 @@
 //! Looks for damage in a stopped node's data.
 
+mod other_files;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,12 +47,15 @@ pub struct Checked {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub saved: Option<BatchNumber>,
     pub damage: Vec<Damage>,
+    /// What no reader knows, and so may be damaged.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unchecked: Vec<PathBuf>,
     /// Why a history could not be read, which says nothing of its state.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unread: Vec<String>,
 }
 
-/// Reads every stored byte of one node, or of each node in a cluster folder. It mends nothing.
+/// Reads all that one node could not do without, or each node in a cluster folder. It mends nothing.
 /// Of a cluster's store in a folder, it reads the history and the anchor's end, without which no batch
 /// is saved.
 ///
@@ -79,6 +84,9 @@ pub async fn check(path: &Path, data: Option<&Path>) -> Result<Checked> {
     let mut checked = Checked { damage, ..Checked::default() };
     for (folder, node) in folders.iter().zip(&nodes) {
         check_own_history(folder, node, &mut checked).await?;
+        if files::is_there(&folder.data())? {
+            checked.unchecked.extend(other_files::unclaimed(&folder.data())?);
+        }
     }
     if has_history {
         read_store(path, &mut checked).await?;
@@ -194,6 +202,8 @@ fn check_node(folder: &Folder) -> Result<(String, Vec<Damage>)> {
 fn damaged_spots(folder: &Folder, name: &str, role: Role) -> Result<Vec<rootbook_io::Damage>> {
     let disk: Arc<dyn Disk> = Arc::new(ReadOnlyDisk::lock(&folder.data())?);
     let mut spots = foreign_parts(&*disk, folder.trust()?.ledger)?;
+    spots.extend(other_files::damage(&disk, folder.trust()?.keyring())?);
+    spots.extend(other_files::damaged_records(folder)?);
     if role == Role::Ledger {
         let is_unstarted = rootbook_ledger::is_unstarted(&*disk)?;
         spots.extend(if is_unstarted {
@@ -242,8 +252,7 @@ fn damaged_totals(disk: &dyn Disk) -> Option<rootbook_io::Damage> {
         ensure!(own.is_none_or(|own| *own == signed), "its header is not the accepted one");
         Ok(())
     };
-    let problem = check().err()?.to_string();
-    Some(rootbook_io::Damage { file: TOTALS_FILE.into(), offset: 0, problem })
+    Some(rootbook_io::Damage::in_whole(TOTALS_FILE, check().err()?))
 }
 
 /// `None` for a node that holds no tree.

@@ -57,7 +57,7 @@ pub use genesis::{FollowerSlice, GenesisSlice};
 pub use pieces::{Blinders, Pieces};
 pub use reader::{PinError, Pinned, ProveError, Reader};
 pub use replica::Replica;
-pub use restore::{RestoreError, SavedBatches};
+pub use restore::{RestoreError, SavedBatches, check_oldest_table};
 pub use rootbook_engine::LeafSettings;
 pub use segments::{oldest_segment, segment_name};
 pub use settings::{Hashing, Settings};

@@ -65,6 +65,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::last_batches::{LastBatches, Restart};
+pub use checked_file::check_digest;
 pub use held::Held;
 use past::Past;
 pub use past::Serving;

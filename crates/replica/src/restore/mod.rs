@@ -34,6 +34,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use goal::AttemptError;
 pub use goal::{Duty, Goal, RestoreError};
+pub use kept_table::check_oldest_table;
 use loader::SliceLoader;
 use merged::Stride;
 pub use piece::PieceReader;

@@ -14,8 +14,8 @@ use crate::output::{Output, counted};
 use crate::paths::DataFlag;
 
 const NODE_ADVICE: &str = "A node repairs itself from its peers when it runs. It does not repair an \
-    auditor's older headers in data/headers/, which it does without, nor another ledger's files, nor \
-    the anchor. ";
+    auditor's older headers in data/headers/, or a file in data/last-batches/ or data/papers/, which \
+    it does without, nor another ledger's files, nor the anchor. ";
 const STORE_ADVICE: &str = "Ledger nodes mend an object in the store if others have the same \
     history. Put any other back from a backup.";
 const END_ADVICE: &str = "What it lacks is lost there, or not stored yet. Running ledger nodes \
@@ -52,12 +52,16 @@ impl Check {
             (false, None) => nodes,
         };
         let is_sound = checked.damage.is_empty() && checked.unread.is_empty();
+        let unchecked = |file: &PathBuf| format!("{} was not checked.", file.display());
+        let mut lines = Vec::from_iter(checked.unchecked.iter().map(unchecked));
         if is_sound && checked.saved.is_none() {
-            return output.print(&checked, format_args!("No damage in {nodes}."));
+            let rest = if lines.is_empty() { "" } else { "the rest of " };
+            lines.push(format!("No damage in {rest}{nodes}."));
+            return output.print(&checked, lines.join("\n"));
         }
-        let mut lines = Vec::from_iter(checked.damage.iter().map(spot));
-        if !lines.is_empty() {
-            let count = counted(lines.len() as u64, "damaged spot", "damaged spots");
+        lines.extend(checked.damage.iter().map(spot));
+        if !checked.damage.is_empty() {
+            let count = counted(checked.damage.len() as u64, "damaged spot", "damaged spots");
             let of_nodes = if self.store { "" } else { NODE_ADVICE };
             lines.push(format!("{count} in {nodes}. {of_nodes}{STORE_ADVICE}"));
         }

@@ -15,6 +15,7 @@ mod backups_in_use;
 mod buckets;
 mod can_stop;
 mod catching_up;
+mod checking;
 mod control_record;
 mod crowded_bucket;
 mod dates;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use rootbook_io::{Disk, Host, Lane, Retry};
+use rootbook_io::{Damage, Disk, Host, Lane, Retry};
 use rootbook_protocol::BatchNumber;
 use tokio::sync::OwnedMutexGuard;
 
@@ -52,6 +52,16 @@ impl Promised {
             }
         }
         Ok(None)
+    }
+
+    /// Blocks.
+    pub fn check(data: &dyn Disk) -> io::Result<Vec<Damage>> {
+        let mut found = Vec::new();
+        for name in [FILE, SPARE] {
+            let problem = data.read(name)?.and_then(|bytes| Edition::decode(&bytes).err());
+            found.extend(problem.map(|problem| Damage::in_whole(name, problem)));
+        }
+        Ok(found)
     }
 
     pub fn to_text(&self) -> String {
