@@ -208,3 +208,27 @@ fn histories_that_hand_over_to_different_keys_are_caught() {
         until(shell, folder, "halts", |it| it["state"] == "halted");
     }
 }
+
+/// It was once published for good, and each peer took it for a forgery.
+#[test]
+fn a_damaged_list_of_handovers_is_mended() {
+    let shell = Shell::with_cluster(crate::site::SMALL);
+    let settings = "c/auditor-1/node.toml";
+    shell.write(settings, shell.read(settings) + "\n[peers]\npublish = '../../board'\n");
+    let site = Site::run_by(crate::site::THIS_BUILD, shell);
+    let shell = &site.shell;
+    shell.run("signing-key add -c c").succeeds();
+    eventually("the change is taken", || shell.run("signing-key use -c c").code == Some(0));
+    site.pay(2);
+    let file = shell.path("c/auditor-1/data/accepted-handovers");
+    eventually("it is noted", || file.exists());
+    site.stop("auditor-1", Signal::TERM);
+    let sound = std::fs::read(&file).unwrap();
+    // A bit of the batch's number once left a second entry behind.
+    let mut damaged = [&sound[..], &sound].concat();
+    let number = sound.windows(8).position(|it| it == 1u64.to_be_bytes()).unwrap();
+    damaged[number + 7] ^= 4;
+    std::fs::write(&file, damaged).unwrap();
+    site.start("auditor-1");
+    eventually("it is mended", || std::fs::read(&file).unwrap() == sound);
+}

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use rootbook_io::Lane;
 use rootbook_objects::{Objects, StoreError};
-use rootbook_protocol::{BatchNumber, Encoded, SignedHeader};
+use rootbook_protocol::{BatchNumber, Encoded, Keyring, SignedHeader};
 use rootbook_replica::{Phase, Progress};
 use rootbook_rpc::{Method, PublicServer, Refusal, Request, header, reply};
 use tokio::sync::watch;
@@ -64,22 +64,22 @@ async fn keep_handovers(outbox: &Outbox, shown: &watch::Sender<Vec<SignedHeader>
     let Outbox { host, recent, feed, .. } = outbox;
     let disk = host.disk.clone();
     let saved = host.workers.run(Lane::Background, move || disk.read(HANDOVERS_FILE)).await;
-    let saved = saved.ok().flatten().and_then(|bytes| SignedHeader::decode_joined(&bytes).ok());
-    let mut saved = saved.unwrap_or_default();
+    let mut saved = saved.ok().flatten().unwrap_or_default();
     let by_batch = |signed: &SignedHeader| (signed.header.batch, *signed);
-    let mut all = BTreeMap::<BatchNumber, _>::from_iter(saved.iter().map(by_batch));
+    let sound = sound_handovers(&saved, Keyring::clone(&feed.keyring()));
+    let mut all = BTreeMap::<BatchNumber, _>::from_iter(sound.iter().map(by_batch));
     let mut has_asked = false;
     loop {
         let accepted = recent.borrow().clone().into_iter().map(|(accepted, _)| accepted.signed);
         all.extend(accepted.filter(|it| it.header.hands_over()).map(|it| by_batch(&it)));
         let now = Vec::from_iter(all.values().copied());
         shown.send_replace(now.clone());
-        if now != saved {
-            let disk = host.disk.clone();
-            let bytes = Vec::from_iter(now.iter().flat_map(Encoded::encode));
-            let save = move || disk.replace(HANDOVERS_FILE, &bytes);
+        let bytes = Vec::from_iter(now.iter().flat_map(Encoded::encode));
+        if bytes != saved {
+            let (disk, written) = (host.disk.clone(), bytes.clone());
+            let save = move || disk.replace(HANDOVERS_FILE, &written);
             if host.workers.run(Lane::Background, save).await.is_ok() {
-                saved = now;
+                saved = bytes;
             }
         }
         // For those from before it had peers.
@@ -92,6 +92,19 @@ async fn keep_handovers(outbox: &Outbox, shown: &watch::Sender<Vec<SignedHeader>
         }
         sleep(EVERY).await;
     }
+}
+
+/// Peers would take a damaged one for a forgery. The relays give it again.
+fn sound_handovers(file: &[u8], mut keyring: Keyring) -> Vec<SignedHeader> {
+    let sound = |bytes| {
+        let signed = SignedHeader::decode(bytes).ok().filter(|it| keyring.check(it).is_ok());
+        match signed {
+            Some(SignedHeader { header, .. }) => keyring.introduce(header.key_id, header.next_key),
+            None => tracing::warn!("a header in data/{HANDOVERS_FILE} is damaged, and is dropped"),
+        }
+        signed
+    };
+    file.chunks(SignedHeader::BYTES).filter_map(sound).collect()
 }
 
 async fn serve(port: PublicServer, newest: watch::Receiver<Bytes>) {
