@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use rootbook_client::folder::RealPlatform;
 use rootbook_client::submit::BatchLimits;
 use rootbook_client::submit::api::{Approval, KeptApproval};
 use rootbook_io::Retry;
+use rootbook_ledger::Status;
 use rootbook_protocol::BatchId;
 use rootbook_rpc::{APPROVER, Peer, Role, Route, StatusCode, Transport};
 use rootbook_store::Document;
@@ -21,6 +23,7 @@ use crate::folder::{self, Folder};
 /// Longer than a leader waits for the store, for this call and for one before it.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(25);
 const LEADER_PATIENCE: Duration = Duration::from_secs(30);
+const STATUS_PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 impl Control {
@@ -53,6 +56,17 @@ impl Control {
         let mut approvals: Vec<KeptApproval> = approvals.collect::<Result<_, _>>()?;
         approvals.sort_by_key(|approval| approval.time_ms);
         Ok(approvals)
+    }
+
+    /// Only the log knows these: a store may have lost an approval, and a restore ends them all. `None`
+    /// if no leader says.
+    pub async fn approved_ids(&self) -> Result<Option<BTreeSet<BatchId>>> {
+        let ask = async |node: Peer| {
+            let status = node.get(Route::Status.path()).timeout(STATUS_PATIENCE).json::<Status>();
+            status.await.ok().and_then(|it| Some((it.term, it.approved?)))
+        };
+        let answers = join_all(self.transport()?.peers(Role::Ledger).into_iter().map(ask)).await;
+        Ok(answers.into_iter().flatten().max().map(|(_, ids)| ids))
     }
 }
 

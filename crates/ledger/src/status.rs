@@ -1,9 +1,9 @@
 //! The answer to `GET /v1/status`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rootbook_books::without_amounts;
-use rootbook_protocol::{BatchNumber, PublicKey};
+use rootbook_protocol::{BatchId, BatchNumber, PublicKey};
 use rootbook_raft::{MemberState, Phase, Term};
 use rootbook_rpc::{Lack, NodeStatus, Role, State};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,9 @@ pub struct Status {
     /// Why it cannot use the anchor, if it cannot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub anchor_trouble: Option<String>,
+    /// From the leader: the ids that have an approval.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approved: Option<BTreeSet<BatchId>>,
     /// Whether it knows that this ledger has had a follower.
     pub relayed: bool,
     /// Its workers if it is split, each with why it is awaited if it is.
@@ -64,6 +67,7 @@ impl Status {
     pub(crate) fn shown_to(mut self, role: Role) -> Self {
         if role.is_auditor() {
             (self.sent_bytes, self.timings, self.node.rejected) = (0, Vec::new(), None);
+            self.approved = None;
         }
         self
     }
@@ -101,6 +105,7 @@ pub fn status(node: &Node) -> Status {
     // A leader says so while it waits for witnesses: the spool may be the only one, and makes no call
     // until it sees a leader.
     let leader = state == State::Ready && node.leadership.current().is_some();
+    let approved = view.as_ref().filter(|_| leader).map(|view| view.state.approvals.ids());
     let member = node.log.members().borrow().state_of(node.transport.name());
     let witnessed = node.witnesses.have_vouched();
     let store = node.stored.standing();
@@ -184,6 +189,7 @@ pub fn status(node: &Node) -> Status {
         doubted_term: node.witnesses.doubted_term(),
         awaited: node.witnesses.awaited().0,
         anchor_trouble,
+        approved,
         relayed: node.witnesses.reach() > Reach::Unfollowed,
         workers: node.workers.all(),
         sent_bytes: node.transport.vitals().sent_bytes(),

@@ -1,5 +1,6 @@
 //! `limits` and `approve`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -8,7 +9,7 @@ use clap::Args;
 use rootbook_books::{Input, LIMITS_COLUMNS, OTHER_ASSETS, read_batch, read_limits};
 use rootbook_client::submit::api::{Approval, KeptApproval};
 use rootbook_client::submit::{AssetLimits, BatchLimits, MAX_ROWS, approval_digest};
-use rootbook_control::Approver;
+use rootbook_control::{Approver, Control};
 use rootbook_protocol::{Amount, BatchId};
 use serde_json::{Value, json};
 
@@ -33,7 +34,7 @@ pub struct Limits {
     /// Put these in place of all the present limits; - for standard input
     #[arg(long, value_name = "FILE")]
     set: Option<PathBuf>,
-    /// List every approval and withdrawal instead, from the store
+    /// List every approval and withdrawal that the store has instead, and the ids whose approval is in force
     #[arg(long, conflicts_with = "set")]
     approvals: bool,
 }
@@ -42,14 +43,7 @@ impl Limits {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let cluster = self.cluster.control()?;
         if self.approvals {
-            let approvals = cluster.approvals().await?;
-            let lines = Vec::from_iter(approvals.iter().map(describe));
-            let text = if lines.is_empty() {
-                "No batch has been approved.".into()
-            } else {
-                lines.join("\n")
-            };
-            return output.print(json!({ "approvals": approvals }), text);
+            return list_approvals(&cluster, output).await;
         }
         let limits = match &self.set {
             None => cluster.rules().await?.limits,
@@ -89,6 +83,26 @@ fn in_csv(limits: &BatchLimits) -> String {
         format!("\n{asset},{cells},{}", if limits.balanced { "yes" } else { "no" })
     };
     LIMITS_COLUMNS.join(",") + &String::from_iter(rows(limits).map(line))
+}
+
+async fn list_approvals(cluster: &Control, output: Output) -> Result<ExitCode> {
+    let (approvals, in_force) = (cluster.approvals().await?, cluster.approved_ids().await?);
+    let mut lines = Vec::from_iter(approvals.iter().map(describe));
+    let is_listed = |id: &&BatchId| approvals.iter().any(|it| it.id == **id && it.mark.is_some());
+    for id in in_force.iter().flatten().filter(|id| !is_listed(id)) {
+        lines.push(format!("id {id}, approved, but the store has lost when and by whom"));
+    }
+    lines.push(match &in_force {
+        None => "No leader says which approvals are in force, and the store may lack some.".into(),
+        Some(_) if lines.is_empty() => "The store has no approval, and none is in force.".into(),
+        Some(ids) => format!("In force: {}.", listed(ids)),
+    });
+    output.print(json!({ "approvals": approvals, "in_force": in_force }), lines.join("\n"))
+}
+
+fn listed(ids: &BTreeSet<BatchId>) -> String {
+    let ids = Vec::from_iter(ids.iter().map(BatchId::to_string));
+    if ids.is_empty() { "none".into() } else { ids.join(", ") }
 }
 
 fn describe(KeptApproval { id, mark, time_ms, by, key }: &KeptApproval) -> String {
@@ -134,8 +148,7 @@ impl Approve {
 /// It names the other ids, so that a mistyped one shows.
 async fn withdraw(approver: &Approver, id: BatchId, output: Output) -> Result<ExitCode> {
     let approved = approver.approve(Approval { id, rows: None }).await?;
-    let others = Vec::from_iter(approved.iter().map(BatchId::to_string));
-    let others = if others.is_empty() { "none".into() } else { others.join(", ") };
+    let others = listed(&approved);
     let text = format!("withdrawn: id {id} has no approval. Ids that still have one: {others}.");
     output.print(json!({ "id": id, "approved": approved }), text)
 }

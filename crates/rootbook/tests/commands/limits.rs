@@ -181,7 +181,30 @@ fn a_withdrawal_ends_the_approvals_of_its_id_alone_and_outlasts_a_restart() {
     shell.run("approve -c c --id 2 --withdraw").fails_with("too late for id 2");
     let kept = shell.run("limits -c c --approvals").succeeds();
     let withdrawals = Vec::from_iter(kept.lines().map(|line| line.contains("withdrawn")));
-    assert_eq!(withdrawals, [false, false, false, true, false], "{kept}");
+    assert_eq!(withdrawals, [false, false, false, true, false, false], "{kept}");
+    assert!(kept.ends_with("In force: none.\n"), "{kept}");
+}
+
+/// The list once went by the store alone.
+#[test]
+fn the_approvals_in_force_are_listed_after_a_lost_store_and_not_after_a_restore() {
+    let shell = Shell::with_cluster(&format!("{NO_FOLLOWERS} --ledgers 1"));
+    let node = shell.start("node c/ledger-1");
+    set_limits(&shell, "*,10");
+    approve(&shell, 7, "kim,BTC,11");
+    for folder in ["approvals", "traces-of-approvals"] {
+        fs::remove_dir_all(shell.path(&format!("c/store/forever/{folder}"))).unwrap();
+    }
+    approve(&shell, 8, "kim,BTC,12");
+    let listed = || shell.run("limits -c c --approvals --json").json(0);
+    assert_eq!(listed()["in_force"], json!([7, 8]));
+    assert!(shell.run("limits -c c --approvals").succeeds().contains("id 7, approved, but"));
+
+    node.stop(Signal::TERM);
+    assert_eq!(listed()["in_force"], Value::Null);
+    assert!(shell.run("restore -c c").succeeds().contains("Every approval has ended"));
+    let _node = shell.start("node c/ledger-1");
+    eventually("none is in force", || listed()["in_force"] == json!([]));
 }
 
 #[test]
