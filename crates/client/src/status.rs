@@ -79,15 +79,7 @@ pub async fn status_within(transport: &Transport, age: Duration) -> ClusterStatu
     });
     // Auditors still report to the ledger nodes while the first relay has yet to start.
     let feed_servers = roster.with_role(Role::Relay).chain(roster.with_role(Role::Ledger));
-    let heard = feed_servers.map(|feed_server| {
-        transport
-            .peer(&feed_server.name)
-            .get(Route::Reports.path())
-            .timeout(TIMEOUT)
-            .json::<Vec<Report>>()
-    });
-    let (answers, reports) = join(join_all(asked), join_all(heard)).await;
-    let reports: Vec<Report> = reports.into_iter().flatten().flatten().collect();
+    let (answers, reports) = join(join_all(asked), reports_at(transport, feed_servers)).await;
     let nodes = members()
         .zip(answers)
         .map(|(member, answer)| NodeStatus {
@@ -96,6 +88,25 @@ pub async fn status_within(transport: &Transport, age: Duration) -> ClusterStatu
         })
         .collect();
     summarize(nodes)
+}
+
+/// The auditors as only these feed servers have heard them.
+pub async fn auditors_heard_by(transport: &Transport, feed_servers: &[&Member]) -> Vec<NodeStatus> {
+    let reports = reports_at(transport, feed_servers.iter().copied()).await;
+    let roster = transport.roster();
+    let auditors = roster.members().iter().filter(|member| member.role.is_auditor());
+    auditors.map(|auditor| reported(auditor, &reports, SILENT_AFTER)).collect()
+}
+
+async fn reports_at(
+    transport: &Transport,
+    feed_servers: impl Iterator<Item = &Member>,
+) -> Vec<Report> {
+    let ask = |server: &Member| {
+        let call = transport.peer(&server.name).get(Route::Reports.path());
+        call.timeout(TIMEOUT).json::<Vec<Report>>()
+    };
+    join_all(Vec::from_iter(feed_servers.map(ask))).await.into_iter().flatten().flatten().collect()
 }
 
 /// The last id that a ledger node knows to be stored.

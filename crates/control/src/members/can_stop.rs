@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rootbook_admin::services::{Absence, Demands, with_heads_for_workers};
 use rootbook_admin::sites::file::Site;
-use rootbook_client::status::{SILENT_AFTER, status, status_within};
+use rootbook_client::status::{SILENT_AFTER, auditors_heard_by, status, status_within};
 use rootbook_feed::Standby;
 use rootbook_rpc::newest::{PATIENCE, newest};
 use rootbook_rpc::{CallError, Lack, Member, NodeStatus, Role, Roster, State, Transport};
@@ -99,6 +99,9 @@ impl Control {
                     require_a_writer(&standbys)?;
                 } else if role == Role::Relay {
                     require_room(&standbys(transport, &ready).await, 1)?;
+                    let heard = auditors_heard_by(transport, &ready).await;
+                    let staying = roster.members().iter().filter(|it| !leaving.contains(it));
+                    require_auditors_in_reach(&demands, staying.collect(), &states, &heard)?;
                 }
             }
             let newest = newest?;
@@ -191,6 +194,27 @@ fn require_in_touch(
             broken_links.iter().map(|[one, other]| format!("{one} does not hear {other}"))
         )
         .join(", ")
+    );
+    Ok(())
+}
+
+/// A relay is ready while it follows the ledger, even behind a firewall that keeps the auditors out.
+fn require_auditors_in_reach(
+    demands: &Demands,
+    mut staying: Vec<&Member>,
+    states: &[NodeStatus],
+    heard_by_the_others: &[NodeStatus],
+) -> Result<()> {
+    let runs = |node: &Member, states: &[NodeStatus]| {
+        states.iter().any(|it| it.name == node.name && it.state != State::Down)
+    };
+    staying.retain(|node| node.role.is_auditor() && runs(node, states));
+    let (heard, unheard): (Vec<_>, Vec<_>) =
+        staying.into_iter().partition(|node| runs(node, heard_by_the_others));
+    ensure!(
+        unheard.is_empty() || demands.require_enough(Role::OpenAuditor, &heard).is_ok(),
+        "new receipts would wait, since no other relay hears from {}",
+        Vec::from_iter(unheard.iter().map(|node| node.name.as_str())).join(", ")
     );
     Ok(())
 }

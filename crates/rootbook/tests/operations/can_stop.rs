@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use crate::rosters::copy_without_nodes;
 use crate::shell::{Shell, eventually, own_ports};
-use crate::site::{LEDGERS, SMALL, Site};
+use crate::site::{LEDGERS, SMALL, Site, THIS_BUILD};
 
 fn wait_until_spare(shell: &Shell, name: &str) {
     shell.run(&format!("can-stop -c c {name} --wait 60")).succeeds();
@@ -116,4 +116,15 @@ fn a_proof_server_that_missed_a_trust_file_is_no_spare() {
     });
     site.copy("c/prover-2/trust.json", "far-prover-1/trust.json");
     wait_until_spare(shell, "prover-2");
+}
+
+#[test]
+fn a_relay_that_no_auditor_reaches_is_no_spare() {
+    let shell = Shell::with_cluster(&SMALL.replace("--relays 1", "--relays 2"));
+    shell.write("c/auditor-1/addresses.toml", "relay-2 = \"127.0.0.1:1\"\n");
+    let site = Site::run_by(THIS_BUILD, shell);
+    wait_until_spare(&site.shell, "relay-2");
+    eventually("it is refused for that", || {
+        refusal(&site.shell, "c", "relay-1").contains("no other relay hears from auditor-1")
+    });
 }
