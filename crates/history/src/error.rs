@@ -28,6 +28,9 @@ pub enum PastError {
     /// Final.
     #[error("batch {batch} is in a gap of the history, which goes on at batch {next}")]
     InGap { batch: BatchNumber, next: BatchNumber },
+    /// Final, though the next batch's balances can be proved.
+    #[error("the changes after batch {after} are not kept, but only the next batch's balances")]
+    ChangesGone { after: BatchNumber },
     /// Try again if auditors were down. Those that began after the batch can never vouch for it.
     #[error("too few auditors vouch for the totals of batch {batch}: {cause}")]
     NotVouched { batch: BatchNumber, cause: String },

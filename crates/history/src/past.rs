@@ -167,6 +167,9 @@ impl Past {
 fn run_in(policy: &Policy, first: BatchNumber, last: BatchNumber) -> Result<Run, PastError> {
     let run = policy.run_of(first).ok_or_else(|| PastError::gone(first, policy))?;
     match run.last {
+        Some(end) if end < last && policy.run_of(end + 1).is_some() => {
+            Err(PastError::ChangesGone { after: end })
+        }
         Some(end) if end < last => Err(PastError::gone(end + 1, policy)),
         _ => Ok(run),
     }

@@ -60,6 +60,11 @@ fn a_pin_outlasts_the_retention_and_its_end_costs_no_other_batch() {
     assert_eq!(retention("--keep 2s --drop-older")["keep_ms"], 2000);
     eventually("the floor rises", || retention("")["from"] == 70);
     pin("--batch 70 --keep 1s");
+    // It once called batch 8 gone.
+    eventually("the changes are gone, and not the batch", || {
+        let stated = shell.run("statement -c c 1001 --from-batch 7 --to-batch 8");
+        stated.stderr.contains("the changes after batch 7 are not kept")
+    });
     assert!(shell.run("unpin -c c --batch 8").succeeds().contains("goes for good"));
     eventually("what is not kept goes", || {
         let has_delta = is_stored(&shell, Name::Batch(BatchNumber(64)));
