@@ -6,6 +6,7 @@
 mod bookmark;
 mod chore;
 mod delays;
+mod faulty;
 mod helping;
 mod jobs;
 mod metering;

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_objects::StoreErrorKind;
 use rootbook_protocol::{BatchNumber, Digest, Header, Published};
+use serde::{Deserialize, Serialize};
 
 use crate::cells::join;
 use crate::error::{HistoryError, is_sound, unless_missing};
@@ -42,7 +43,8 @@ pub struct Fault {
 }
 
 /// Each can be checked by itself, under any later policy.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub(crate) enum Chapter {
     Base(BatchNumber),
     /// Those of the large span that ends at this batch.

@@ -14,6 +14,7 @@ use rootbook_objects::{Creation, Objects, StoreError};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::bookmark::Bookmark;
+use super::faulty::Faulty;
 use super::{Keeper, MINUTE, SECOND};
 use crate::error::HistoryError;
 use crate::history::{History, Kept};
@@ -95,8 +96,7 @@ impl Objects for Paced {
 struct Scrub<'a> {
     keeper: &'a Keeper,
     paced: History,
-    /// With how many faults each had.
-    faulty: Vec<(Chapter, usize)>,
+    faulty: Faulty,
     bookmark: &'a Bookmark,
 }
 
@@ -132,7 +132,7 @@ impl Scrub<'_> {
             for (number, chapter, step) in plan {
                 // A pass may take a year, and the alert must end once an object has been put back.
                 if rechecked.elapsed() >= pause {
-                    for (faulty, _) in self.faulty.clone() {
+                    for faulty in self.faulty.chapters() {
                         self.try_to_read(&faulty, &AtomicUsize::new(0), pause).await;
                     }
                     rechecked = Instant::now();
@@ -171,18 +171,18 @@ impl Scrub<'_> {
             step,
             found: Mutex::new(Verified { through, ..Verified::default() }),
         };
+        let is_whole = step.load(Relaxed) == 0 || !matches!(chapter, Chapter::Deltas(_));
         let answer = pass.read(chapter).await;
         let Verified { mended, faults, .. } = pass.found.into_inner();
         for fault in &faults {
             tracing::error!("{} cannot be mended from the store: {}", fault.name, fault.error);
             keeper.owner.fetch_again(fault.name).await;
         }
-        if answer.is_ok() || !faults.is_empty() {
-            self.faulty.retain(|(other, _)| other != chapter);
-            self.faulty.extend((!faults.is_empty()).then(|| (chapter.clone(), faults.len())));
+        if (answer.is_ok() && is_whole) || !faults.is_empty() {
+            self.faulty.note(&keeper.host, chapter, faults.len()).await;
         }
         keeper.mended.inc_by(mended);
-        keeper.faults.set(self.faulty.iter().map(|(_, count)| count).sum::<usize>() as f64);
+        keeper.faults.set(self.faulty.count() as f64);
         answer
     }
 }
@@ -197,7 +197,9 @@ impl Keeper {
         let paced = at_scrubs_pace(&self.history, bytes_per_s, move || owner.rank());
         let paced = History::new(paced, self.history.ledger());
         let bookmark = &Bookmark::read(&self.host).await;
-        let mut scrub = Scrub { keeper: self, paced, faulty: Vec::new(), bookmark };
+        let faulty = Faulty::read(&self.host).await;
+        self.faults.set(faulty.count() as f64);
+        let mut scrub = Scrub { keeper: self, paced, faulty, bookmark };
         let pause = Duration::from_millis(self.settings.scrub_pause_ms).max(SECOND);
         let saving = bookmark.save_every(&self.host, pause.min(MINUTE));
         let (never, _): (Infallible, Infallible) = join(scrub.run(pause), saving).await;

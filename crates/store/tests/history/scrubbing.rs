@@ -226,3 +226,28 @@ async fn passes_that_restarts_cut_short_still_come_to_the_end_of_a_span() {
     }
     assert_eq!(faults(&tended).await, []);
 }
+
+/// A restart once ended the alert, until a pass came round to the object again.
+#[tokio::test(start_paused = true)]
+async fn what_cannot_be_mended_is_still_counted_after_a_restart() {
+    let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(640)).await;
+    let name = tended.names("forever/assets/").await.remove(0);
+    let sound = memory.contents()[&name].clone();
+    spoil(&memory, &name);
+    let disk = MemoryDisk::new();
+    let settings = KeeperSettings { scrub_pause_ms: 1000, ..KeeperSettings::default() };
+    let start = || tended.start_on(Host::inline(disk.clone()), memory.objects(), 0, settings);
+    let keeper = start();
+    sleep(120 * SECOND).await;
+    assert!(keeper.metric("store_faults") > 0.0);
+    drop(keeper);
+
+    let keeper = start();
+    for _ in 0..240 {
+        sleep(SECOND / 2).await;
+        assert!(keeper.metric("store_faults") > 0.0);
+    }
+    memory.overwrite(&name, sound);
+    sleep(120 * SECOND).await;
+    assert_eq!(keeper.metric("store_faults"), 0.0);
+}
