@@ -311,9 +311,21 @@ impl History {
         } else if policy == *kept.policy && writing == Writing::IfChanged {
             return Ok(Some(Ok(kept.clone())));
         }
+        let changes_runs = matches!(command, Command::Regain { .. } | Command::NewRun { .. });
         let command = Some(command.clone());
-        let next = Edition::new(self.ledger, kept.store.slicing, kept.edition + 1, command, policy);
-        Ok(self.offer(&next).await?.then(|| Ok(self.learn(next))))
+        let mut next =
+            Edition::new(self.ledger, kept.store.slicing, kept.edition + 1, command, policy);
+        if !self.offer(&next).await? {
+            return Ok(None);
+        }
+        // A stand-in for the newest edition lacks its command, and nobody could repeat one of these.
+        if changes_runs {
+            let again = Edition { number: next.number + 1, command: None, ..next.clone() };
+            if self.offer(&again).await? {
+                next = again;
+            }
+        }
+        Ok(Some(Ok(self.learn(next))))
     }
 
     /// With `mend`, an edition that has only one sound copy gets another.

@@ -87,21 +87,24 @@ impl Copier {
         let holdings = Vec::from_iter(spared.iter().chain([&newest]));
         let joined = self.join(&store, &newest, wanted, holdings).await?;
         if joined.is_ok() {
-            self.hold_again(&newest.kept.policy).await?;
+            self.hold_again(&newest.kept.policy, &store.policy).await?;
         }
         Ok(joined)
     }
 
-    /// A batch that the store still keeps needs none of the backup's runs, only its hold.
-    async fn hold_again(&self, backup: &Policy) -> Result<(), HistoryError> {
+    /// A batch that the store still keeps needs none of the backup's runs, only its hold. `before` is
+    /// the store's policy as the restore found it.
+    async fn hold_again(&self, backup: &Policy, before: &Policy) -> Result<(), HistoryError> {
         let store = self.to.current().await?.policy;
         let mut holds = Notes::of(&self.from).await?.shortened_in(&store);
         holds.extend(backup.holds_cut_short_by(&store));
-        for (batch, term) in holds {
-            let hold = Command::Hold { batch, term };
+        let holds = holds.into_iter().map(|(batch, term)| Command::Hold { batch, term });
+        // If the store still had the hold, the operator may have ended its serving since.
+        let served = backup.served().iter().filter(|&&batch| !before.is_held(batch));
+        for hold in holds.chain(served.copied().map(Command::Serve)).collect::<Vec<_>>() {
             match self.to.change(&hold).await? {
                 // Joining has named each batch that is gone.
-                Ok(_) | Err(Refusal::Gone(_)) => {}
+                Ok(_) | Err(Refusal::Gone(_) | Refusal::NotHeld(_)) => {}
                 Err(refusal) => tracing::warn!(?hold, "a pin does not come back: {refusal}"),
             }
         }
@@ -164,7 +167,8 @@ impl History {
         Ok(copier.join(&store, &added, vec![&added], Vec::new()).await?.map(drop))
     }
 
-    async fn has_edition_of(&self, other: &Kept) -> Result<bool, HistoryError> {
+    /// Whether this history has come through the edition `other`, as a backup's source must.
+    pub async fn has_edition_of(&self, other: &Kept) -> Result<bool, HistoryError> {
         match self.policy_of(other.edition).await {
             Err(failure) if failure.is_fault() => Ok(false),
             read => Ok(read? == *other.policy),

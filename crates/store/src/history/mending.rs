@@ -106,6 +106,13 @@ impl History {
             "the last change to the history's policy is lost, so for now nothing expires. Repeat your last `rootbook pin`, and then set `rootbook retention --keep`, which before that change was {}s",
             edition.policy.keep_ms().div_ceil(1000)
         );
+        let floor = edition.policy.floor();
+        let is_unkept = |batch: &BatchNumber| edition.policy.run_of(*batch).is_none();
+        if let Some(first) = store.lasting_snapshots().await?.into_iter().find(is_unkept) {
+            tracing::warn!(
+                "the store still has batch {first}, and its history now starts at batch {floor}. If a restore had brought that back, run `rootbook restore` with that backup again before you start the ledger"
+            );
+        }
         let pause = Command::Keep { ms: Policy::KEEP_ALL_MS };
         edition.policy.apply(&pause).expect("any retention is taken");
         Ok(edition)

@@ -114,7 +114,21 @@ impl Policy {
             let policies = backups.iter().copied().chain([self]);
             policies.filter(|it| bound(it) > it.floor()).map(bound).max().unwrap_or_default()
         };
-        let mut joined = Self { runs, ..self.clone() };
+        let mut joined = Self {
+            runs,
+            // The store's own, to which the backups add below.
+            keep_ms: self.keep_ms,
+            holds: self.holds.clone(),
+            bare_deltas: self.bare_deltas.clone(),
+            merged: self.merged,
+            own_objects_floor: self.own_objects_floor,
+            // A hold that comes back is served again by a command.
+            served: self.served.clone(),
+            // A backup's running time may be another chain's.
+            running_ms: self.running_ms,
+            marks: self.marks.clone(),
+            backed_up_ms: self.backed_up_ms,
+        };
         // What either has merged stays so, since its smaller objects may be gone.
         joined.merged = joined.milestone_by(furthest(|it| it.merged));
         joined.own_objects_floor =
@@ -148,7 +162,13 @@ impl Policy {
             keep_ms: self.keep_ms.max(joined.keep_ms),
             running_ms: self.running_ms,
             marks: self.marks.clone(),
-            ..joined.clone()
+            served: self.served.clone(),
+            backed_up_ms: self.backed_up_ms,
+            runs: joined.runs.clone(),
+            merged: joined.merged,
+            own_objects_floor: joined.own_objects_floor,
+            holds: joined.holds.clone(),
+            bare_deltas: joined.bare_deltas.clone(),
         };
         for (&batch, hold) in &self.holds {
             if next.holds.get(&batch) != Some(hold) {

@@ -533,3 +533,36 @@ async fn a_floor_inside_a_large_block_and_past_the_backups_end_keeps_no_batch_ou
     // The store's block still has the deltas between the two.
     assert_eq!(site.restore().await.runs(), [Run::new(BASE, None)]);
 }
+
+/// The proof servers once deleted their copies, since only the hold came back.
+#[tokio::test(start_paused = true)]
+async fn a_pin_that_comes_back_is_served_again_unless_only_its_serving_was_ended() {
+    let site = Site::new(LONG_MS).await;
+    let [served, no_longer] = [BASE + 5, BASE + 6];
+    for batch in [served, no_longer] {
+        site.pin(batch).await;
+        site.tended.change(Command::Serve(batch)).await;
+    }
+    site.back_up().await.unwrap();
+    let refilled = site.with_a_refilled_store().await;
+    assert_eq!(*refilled.restore().await.served(), [served, no_longer].into());
+
+    site.tended.change(Command::Release(served)).await;
+    site.tended.change(Command::StopServing(no_longer)).await;
+    assert_eq!(*site.restore().await.served(), [served].into());
+}
+
+/// The stand-in for it once had the floor from before the restore, and a sweep took all that had come back.
+#[tokio::test(start_paused = true)]
+async fn what_a_restore_brought_back_outlasts_the_loss_of_the_newest_edition() {
+    let site = Site::new(LONG_MS).await;
+    site.back_up().await.unwrap();
+    let site = site.with_a_refilled_store().await;
+    let regained = site.restore().await;
+    let newest = Name::Policy(site.tended.kept().await.edition).to_string();
+    site.store.damage(&newest);
+    site.store.damage(&format!("{newest}.1"));
+    let store = history(&site.store);
+    assert_eq!(store.mend_policy(None).await, Ok(true));
+    assert_eq!(store.current().await.unwrap().policy.runs(), regained.runs());
+}
