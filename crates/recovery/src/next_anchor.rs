@@ -41,11 +41,14 @@ impl Recovery {
             (None, None) => self.store_section()?,
         };
         let base = section.base(self.path());
-        let places = flags.places(&base, Some(section.places()))?;
         let old = OldPlaces { cluster: self, section: &section, base: &base, said, gone };
+        let mut places = flags.places(&base, Some(section.places()))?;
+        let moves_store = places.store != section.places().store;
+        if moves_store && flags.anchor.is_none() {
+            places.anchor.take_if(|anchor| old.is_named_gone(anchor));
+        }
         let stored = self.furthest_stored(&self.history_of(&section)?).await?;
         let anchor = old.anchor_state(tip, followed.max(stored.unwrap_or_default())).await?;
-        let moves_store = places.store != section.places().store;
         let old_store = old.store_state(moves_store).await?;
 
         if let AnchorState::Open(_) = anchor {

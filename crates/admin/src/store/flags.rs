@@ -19,7 +19,7 @@ pub struct StoreFlags {
     #[arg(long, value_name = "URL", value_parser = Discreet)]
     pub store: Option<Location>,
     /// A quicker place for the anchor alone: another bucket, or etcd://HOST:PORT,HOST:PORT/PREFIX
-    /// [default: with the store]
+    /// [default: the one in use, or else with the store]
     #[arg(long, value_name = "URL", value_parser = Discreet)]
     pub anchor: Option<Location>,
 }
@@ -31,8 +31,7 @@ impl StoreFlags {
             flag.as_ref().map(|location| seen_from(cluster, location)).transpose()
         };
         let otherwise = match (named(&self.store)?, in_use) {
-            (Some(store), Some(in_use)) if store == in_use.store => in_use,
-            (Some(store), _) => Places { store, anchor: None },
+            (Some(store), in_use) => Places { store, anchor: in_use.and_then(|it| it.anchor) },
             (None, Some(in_use)) => in_use,
             (None, None) => Places { store: Location::Folder(DEFAULT_FOLDER.into()), anchor: None },
         };
@@ -98,6 +97,19 @@ impl TypedValueParser for Discreet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// It once went along, and roots then stopped whenever the store was away.
+    #[test]
+    fn an_anchor_that_is_apart_stays_when_the_store_moves_unless_it_is_named_too() {
+        let place = |url: &str| Some(url.parse::<Location>().unwrap());
+        let in_use = Places { store: place("s3://old").unwrap(), anchor: place("etcd://e:1/a") };
+        let moved = |anchor| {
+            let flags = StoreFlags { store: place("s3://new"), anchor };
+            flags.places(Path::new("/srv/c"), Some(in_use.clone())).unwrap().anchor
+        };
+        assert_eq!(moved(None), in_use.anchor);
+        assert_eq!(moved(place("s3://new")), None);
+    }
 
     #[test]
     fn only_a_folder_inside_the_clusters_is_named_relatively() {

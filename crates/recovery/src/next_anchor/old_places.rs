@@ -222,7 +222,7 @@ impl OldPlaces<'_> {
         Ok(())
     }
 
-    fn is_named_gone(&self, place: &Location) -> bool {
+    pub fn is_named_gone(&self, place: &Location) -> bool {
         self.gone.iter().any(|named| seen_from(self.base, named).is_ok_and(|it| it == *place))
     }
 }

@@ -57,10 +57,18 @@ impl Anchor {
         report.add_history(opened.kept().await?.as_ref(), first_floor, end);
         report.add_anchor(&cluster.path, &anchoring)?;
         report.lines.extend(anchoring.elsewhere.iter().map(|(name, host)| {
-            format!(
-                "Copy {} to {host}, or only its [store] section into the file there.",
-                cluster.path.join(name).join("node.toml").display()
-            )
+            let own = cluster.path.join(name).join("node.toml");
+            match rootbook_io::is_there(&own).unwrap_or(true) {
+                true => format!(
+                    "Copy {} to {host}, or only its [store] section into the file there.",
+                    own.display()
+                ),
+                // It joined by a token.
+                false => format!(
+                    "In {name}'s node.toml on {host}, replace the [store] section with the one in {}.",
+                    cluster.path.join("exchange/store.toml").display()
+                ),
+            }
         }));
         if let Some((stored, saved)) = unstored {
             report.add_fields(json!({"stored": stored, "saved": saved}));
