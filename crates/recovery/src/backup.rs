@@ -110,6 +110,16 @@ impl Recovery {
     }
 }
 
+impl Recovery {
+    /// Whether `place` has a backup that this store can never bring up to date, as after its loss.
+    pub async fn has_parted_from(&self, place: &Location) -> Result<bool> {
+        match Place::new(&**self.platform(), place)?.read(self.trust()?.ledger).await? {
+            Held::Copy(copy) => Ok(!self.history()?.has_edition_of(&copy.current().await?).await?),
+            Held::Data(_) => Ok(false),
+        }
+    }
+}
+
 impl BackingUp<'_> {
     /// Has the backup take on the store's retention, even if that is shorter than its own.
     pub fn drop_older(&mut self) {
@@ -307,7 +317,15 @@ impl BackingUp<'_> {
 
     /// The backup is good either way, and an alert that stays on says the rest.
     async fn tell_ledger(&self) {
-        let Some((transport, _)) = &self.nodes else { return };
+        let transport = match &self.nodes {
+            Some((transport, _)) => transport.clone(),
+            None if self.last_saved_id.is_none()
+                && let Ok(transport) = self.cluster.transport_of(BACKUP) =>
+            {
+                transport
+            }
+            None => return,
+        };
         let tell = |node: Peer| node.post(Route::BackedUp.path(), "").send().boxed();
         if let Err(error) = select_ok(transport.peers(Role::Ledger).into_iter().map(tell)).await {
             tracing::warn!("no ledger node has noted this backup, so its alert may fire: {error}");

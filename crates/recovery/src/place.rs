@@ -1,5 +1,6 @@
 //! What a folder or bucket that is named as a backup holds.
 
+use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,10 +10,25 @@ use rootbook_client::folder::Platform;
 use rootbook_migrate::{Accepts, Filling, Source, Whose};
 use rootbook_objects::{Access, Location, Objects, Purpose, check_conditions};
 use rootbook_protocol::{LedgerId, Secret, Trust};
-use rootbook_store::{History, HistoryError, Kept};
+use rootbook_store::{History, HistoryError, Kept, Name};
 
 use crate::files;
 use crate::folder::{self, Folder};
+
+/// Before a bucket's variable, it makes that the backup's alone.
+const OWN_VARIABLE: &str = "ROOTBOOK_BACKUP_";
+
+/// A restore opens the store too, which may be on another server. The two sets are never mixed, so that
+/// neither server is shown the other's keys.
+fn own_variables() -> Vec<(String, String)> {
+    let text = |it: OsString| it.to_string_lossy().into_owned();
+    let all = Vec::from_iter(std::env::vars_os().map(|(name, value)| (text(name), text(value))));
+    let own = |(name, value): &(String, String)| {
+        Some((name.strip_prefix(OWN_VARIABLE)?.to_owned(), value.clone()))
+    };
+    let own = Vec::from_iter(all.iter().filter_map(own).filter(|(_, value)| !value.is_empty()));
+    if own.is_empty() { all } else { own }
+}
 
 pub enum Held {
     /// A copy of the store.
@@ -36,7 +52,7 @@ pub struct Place<'a> {
 
 impl<'a> Place<'a> {
     pub fn new(platform: &'a dyn Platform, location: &'a Location) -> Result<Self> {
-        let access = Access::from_environment(Path::new(""), platform.workers(1)?);
+        let access = Access::with_variables(Path::new(""), platform.workers(1)?, own_variables());
         Ok(Self { platform, location, access })
     }
 
@@ -59,13 +75,22 @@ impl<'a> Place<'a> {
 
     pub async fn read(&self, ledger: LedgerId) -> Result<Held> {
         let location = self.location;
-        let is_bare = match self.folder() {
-            Some(folder) => !rootbook_objects::Folder::is_at(&folder.path)?,
-            None => false,
+        let objects = match self.folder() {
+            Some(folder) if !rootbook_objects::Folder::is_at(&folder.path)? => {
+                let is_downloaded = files::is_there(&folder.file(Name::Policy(0).folder()))?
+                    && folder.has(folder::TRUST)?;
+                let workers = self.platform.workers(1)?;
+                let objects = rootbook_objects::Folder::downloaded(folder.path, workers);
+                is_downloaded.then(|| Arc::new(objects) as _)
+            }
+            _ => Some(self.objects()?),
         };
-        let history = History::new(self.objects()?, ledger);
-        match if is_bare { Err(HistoryError::Unfounded) } else { history.current().await } {
-            Ok(_) => Ok(Held::Copy(history)),
+        let read = async {
+            let history = History::new(objects.ok_or(HistoryError::Unfounded)?, ledger);
+            history.current().await.map(|_| history)
+        };
+        match read.await {
+            Ok(history) => Ok(Held::Copy(history)),
             Err(HistoryError::Unfounded) => self.with_data()?.map(Held::Data).with_context(|| {
                 format!("{location} is not a backup, or its first run did not finish")
             }),

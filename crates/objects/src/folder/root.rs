@@ -23,6 +23,8 @@ pub struct Folder {
 #[derive(Clone)]
 enum Root {
     Path(PathBuf),
+    /// It needs no marker.
+    Downloaded(PathBuf),
     Disk(Arc<dyn Disk>),
 }
 
@@ -30,6 +32,11 @@ impl Folder {
     /// Touches nothing. Calls fail until somebody has called [`Self::make`].
     pub fn at(path: PathBuf, workers: Arc<dyn Workers>) -> Self {
         Self { root: Root::Path(path), workers, entropy: Arc::new(SystemEntropy), confirms: true }
+    }
+
+    /// For reading the objects that a tool has fetched from a bucket, which has no marker.
+    pub fn downloaded(path: PathBuf, workers: Arc<dyn Workers>) -> Self {
+        Self { root: Root::Downloaded(path.clone()), ..Self::at(path, workers).confirming(false) }
     }
 
     pub fn on(disk: Arc<dyn Disk>, workers: Arc<dyn Workers>, entropy: Arc<dyn Entropy>) -> Self {
@@ -51,7 +58,9 @@ impl Folder {
         let root = self.root.clone();
         let made = self.workers.run(Lane::Disk, move || {
             let disk = match root {
-                Root::Path(path) => make_folders(&std::path::absolute(path)?)?,
+                Root::Path(path) | Root::Downloaded(path) => {
+                    make_folders(&std::path::absolute(path)?)?
+                }
                 Root::Disk(disk) => disk,
             };
             disk.append(MARKER, &[])?;
@@ -98,7 +107,7 @@ impl Folder {
             _ => (StoreErrorKind::Unreachable, ""),
         };
         match &self.root {
-            Root::Path(path) => {
+            Root::Path(path) | Root::Downloaded(path) => {
                 StoreError::new(kind, format!("{}: {error}{advice}", path.display()))
             }
             Root::Disk(_) => StoreError::new(kind, format!("{error}{advice}")),
@@ -110,6 +119,7 @@ impl Root {
     fn open(self) -> io::Result<Arc<dyn Disk>> {
         let disk = match self {
             Self::Path(path) => Arc::new(OsDisk::shared(&path)?),
+            Self::Downloaded(path) => return Ok(Arc::new(OsDisk::shared(&path)?)),
             Self::Disk(disk) => disk,
         };
         disk.open(MARKER)?;

@@ -17,6 +17,7 @@ use rootbook_recovery::{
     BackingUp, Depth, Recovery, Restored, RestoredAs, Restoring, SegmentsBy, Unconfirmed,
     verify_backup,
 };
+use rootbook_rpc::SignedRecord;
 use rootbook_store::Unmended;
 use tokio::time::{Instant, sleep};
 
@@ -258,6 +259,13 @@ impl Restore {
                 self.cluster.path.display()
             );
         }
+        let has_limits = |it: SignedRecord| it.rules().is_some_and(|it| !it.limits.is_empty());
+        if restored.way != RestoredAs::SameLog
+            && cluster.records().newest()?.is_some_and(has_limits)
+        {
+            text +=
+                "\nEvery approval has ended. Have any batch that still needs one approved again.";
+        }
         if !restored.ids_only_in_log.is_empty() {
             let ids = Vec::from_iter(restored.ids_only_in_log.iter().map(BatchId::to_string));
             text += &format!(
@@ -279,6 +287,11 @@ impl Restore {
             );
         }
         let Some(backup) = &self.backup else { return output.print(restored, text) };
+        if cluster.has_parted_from(backup).await.unwrap_or(false) {
+            text += &format!(
+                "\nKeep {backup}, but take later backups in an empty place, and change any timer: this store cannot bring it up to date."
+            );
+        }
         text += "\nDo not wait for this command, which now reads the whole store and mends it from the backup.";
         let code = output.print(restored, text)?;
         // Last, so that no ledger stays stopped while years of history are read.

@@ -254,3 +254,70 @@ fn a_move_takes_along_what_was_confirmed_while_it_copied() {
     let pins = shell.run("pins -c c --offline --json").json(0)["pins"].clone();
     assert_eq!(pins[0]["batch"] == 61, is_in_time);
 }
+
+/// It was once called no backup, for want of a folder's marker.
+#[test]
+fn a_backup_that_was_downloaded_from_a_bucket_is_read_as_it_is() {
+    let site = Site::running(ALONE);
+    let shell = &site.shell;
+    site.pay(1);
+    shell.run("backup -c c b").succeeds();
+    fs::remove_file(shell.path("b/ROOTBOOK-STORE")).unwrap();
+    assert_eq!(shell.run("backup --verify b --json").json(0)["batch"], 1);
+    site.stop("ledger-1", Signal::TERM);
+    fs::remove_dir_all(shell.path("c/ledger-1/data")).unwrap();
+    for folder in ["recent", "kept", "forever"] {
+        fs::remove_dir_all(shell.path(&format!("c/store/{folder}"))).unwrap();
+    }
+    assert_eq!(shell.run("restore -c c b --absent auditor-1 --json").json(0)["batch"], 1);
+    assert!(!shell.path("b/ROOTBOOK-STORE").exists());
+}
+
+#[test]
+fn a_restore_says_when_the_store_can_no_longer_bring_its_backup_up_to_date() {
+    const ADVICE: &str = "take later backups in an empty place";
+    let site = Site::running(ALONE);
+    let shell = &site.shell;
+    site.pay(1);
+    // A refill gives back only the last, and so makes other editions.
+    for years in 8..=10 {
+        shell.run(&format!("retention -c c --keep {years}years")).succeeds();
+    }
+    shell.run("backup -c c b").succeeds();
+    site.stop("ledger-1", Signal::TERM);
+    for folder in ["recent", "kept", "forever"] {
+        fs::remove_dir_all(shell.path(&format!("c/store/{folder}"))).unwrap();
+    }
+    shell.run("anchor found -c c --lost").succeeds();
+    assert!(shell.run("restore -c c b --absent auditor-1").succeeds().contains(ADVICE));
+    site.start("ledger-1");
+    site.wait_until_level();
+    shell.run("backup -c c b").fails_with("in an empty place");
+    shell.run("backup -c c new").succeeds();
+    site.stop("ledger-1", Signal::TERM);
+    assert!(!shell.run("restore -c c new --absent auditor-1").succeeds().contains(ADVICE));
+}
+
+/// It once stayed at 0 without a backup, as after a lost store, so no alert could fire for a bucket.
+#[test]
+fn the_backups_age_grows_in_a_store_that_has_had_none() {
+    let site = Site::running(ALONE);
+    site.shell.run("retention -c c --keep 16s --drop-older").succeeds();
+    site.pay(1);
+    eventually("it grows", || {
+        let metrics = site.metrics("ledger-1");
+        let age = metrics.lines().find_map(|it| it.strip_prefix("rootbook_backup_age_seconds "));
+        age.unwrap().parse::<f64>().unwrap() > 0.0
+    });
+}
+
+/// It once named a file that does not exist.
+#[test]
+fn a_move_says_what_to_do_for_a_server_that_has_no_folder_here() {
+    let site = Site::running(ALONE);
+    site.stop("ledger-1", Signal::TERM);
+    site.stop("prover-1", Signal::TERM);
+    site.rename("c/prover-1", "joined");
+    let said = site.shell.run("anchor found -c c --store next").succeeds();
+    assert!(said.contains("In prover-1's node.toml") && !said.contains("c/prover-1"), "{said}");
+}

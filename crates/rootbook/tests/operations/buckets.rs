@@ -192,3 +192,23 @@ fn init_refuses_a_proxy_that_limits_bodies_and_names_the_limit() {
         }
     }
 }
+
+/// A restore once opened both with one set of keys.
+#[test]
+fn a_backup_on_another_server_is_restored_from_with_variables_of_its_own() {
+    let (home, elsewhere, mut shell) = (S3Server::start(), S3Server::start(), Shell::new());
+    let own = elsewhere.variables().into_iter();
+    let own = own.map(|(name, value)| (format!("ROOTBOOK_BACKUP_{name}"), value));
+    shell.set_variables(home.variables().into_iter().chain(own).collect());
+    let (store, backup, ports) = (home.location("main"), home.location("copy"), own_ports());
+    shell
+        .run(&format!("init c --genesis books.csv {SMALL} --base-port {ports} --store {store}"))
+        .succeeds();
+    let mut site = Site::run_by(THIS_BUILD, shell);
+    site.pay(1);
+    site.shell.run(&format!("backup -c c {backup}")).succeeds();
+    let drill = format!("restore -c c --drill {backup} --json");
+    assert_eq!(site.shell.run(&drill).json(0)["backup_batch"], 1);
+    site.shell.set_variables(home.variables());
+    site.shell.run(&drill).fails_with("is not a backup");
+}
