@@ -134,7 +134,7 @@ impl Work {
         let has_delta = self.deltas.lock().contains(&batch);
         let published = match noted {
             Some(published) => published,
-            None if has_delta => self.kept.store.claimed_batch(batch, 0..0).await?.0.published,
+            None if has_delta => self.kept.store.claimed_or_mended(batch, 0..0).await?.0.published,
             None => return Ok(None),
         };
         self.keyring.lock().check(&published.signed)?;
@@ -211,7 +211,7 @@ impl Work {
     /// An auditor has no secret, and so none for a batch whose delta it lacks.
     async fn blinders(&self, batch: BatchNumber) -> Result<Vec<Blinder>> {
         if self.deltas.lock().contains(&batch) {
-            let (front, _) = self.kept.store.claimed_batch(batch, 0..0).await?;
+            let (front, _) = self.kept.store.claimed_or_mended(batch, 0..0).await?;
             return Ok(front.slices.iter().map(|note| note.blinder).collect());
         }
         let is_served = self.is_founded && self.filling.whose == Whose::Ledgers;
@@ -245,7 +245,7 @@ impl Work {
             let mut by_path =
                 BTreeMap::from_iter(earlier.into_iter().map(|it| (it.tag.path(), it)));
             let mut deltas = stream::iter((since + 1).through(batch))
-                .map(|batch| self.kept.store.claimed_batch(batch, slice..slice + 1))
+                .map(|batch| self.kept.store.claimed_or_mended(batch, slice..slice + 1))
                 .buffered(DELTAS_AT_ONCE);
             while let Some((_, slices)) = deltas.try_next().await? {
                 let changes = decode_slice::<OpenRecord>(&slices[0])?.1;

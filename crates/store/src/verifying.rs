@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rootbook_objects::StoreErrorKind;
@@ -175,6 +176,26 @@ impl History {
 }
 
 impl HistoryStore {
+    /// [`Self::claimed_batch`], in a store that has no policy or scrub yet. It first mends the object from
+    /// its whole small block if need be.
+    pub async fn claimed_or_mended(
+        &self,
+        batch: BatchNumber,
+        slices: Range<usize>,
+    ) -> Result<(Front, Vec<Bytes>), HistoryError> {
+        let (run, read) = (Run::FROM_GENESIS, || self.claimed_batch(batch, slices.clone()));
+        let (failure, span) = match (read().await, run.span_of(Level::Small, batch)) {
+            (Err(failure), Some(span)) if failure.calls_for_another_copy() => (failure, span),
+            (answer, _) => return answer,
+        };
+        let mend = async {
+            let front = self.packed_fronts(span, batch, batch).await?.remove(0);
+            self.put_batch_from_blocks(run, &front.published).await
+        };
+        mend.await.map_err(|next| next.then(failure))?;
+        read().await
+    }
+
     pub(crate) async fn put_batch_from_blocks(
         &self,
         run: Run,

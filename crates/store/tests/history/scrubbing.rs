@@ -251,3 +251,17 @@ async fn what_cannot_be_mended_is_still_counted_after_a_restart() {
     sleep(120 * SECOND).await;
     assert_eq!(keeper.metric("store_faults"), 0.0);
 }
+
+/// It once stopped a refill, and so kept the ledger down.
+#[tokio::test(start_paused = true)]
+async fn a_refill_mends_a_batch_from_its_block() {
+    let (memory, tended) = packed(BatchNumber::GENESIS, BatchNumber(70)).await;
+    let store = tended.kept().await.store;
+    let all = 0..store.slicing().count();
+    for (batch, is_packed) in [(BatchNumber(2), true), (BatchNumber(70), false)] {
+        let sound = store.claimed_batch(batch, all.clone()).await.unwrap().1;
+        memory.overwrite(&Name::Batch(batch).to_string(), "rubbish".into());
+        let read = store.claimed_or_mended(batch, all.clone()).await;
+        assert_eq!(read.ok().map(|it| it.1), is_packed.then_some(sound));
+    }
+}
