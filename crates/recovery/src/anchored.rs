@@ -55,11 +55,12 @@ impl AnchoredBatches {
         let saved = anchor.saved_after(unread, last).await.context(
             "the anchor's earlier slots cannot be read. If that cannot be mended, first run `rootbook anchor found`, which keeps what the last one says",
         )?;
-        Ok(Self {
-            saved,
-            is_all: anchor.is_outside() && last.knows_all,
-            last_slot: Some(last.clone()),
-        })
+        Ok(Self { saved, is_all: Self::are_all(anchor, last), last_slot: Some(last.clone()) })
+    }
+
+    /// [`Self::is_all`], for those up to `last`.
+    pub fn are_all(anchor: &Anchor, last: &Slot) -> bool {
+        anchor.is_outside() && last.knows_all
     }
 
     pub fn newest(&self) -> Option<BatchNumber> {

@@ -6,6 +6,7 @@ use rootbook_protocol::BatchNumber;
 use crate::anchored::{AnchoredBatches, last_slot};
 use crate::backup::check_for_restore;
 use crate::chain::Chain;
+use crate::last_batches::last_batches_past;
 use crate::place::Held;
 use crate::redo::Redo;
 use crate::restore::{Restoring, stored_rosters};
@@ -32,7 +33,12 @@ impl Recovery {
 
         let stored = chain.newest().batch();
         let Restoring { lost_batches, patience, .. } = &restoring;
-        let goal = last.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
+        let mut goal = last.newest().map_or(BatchNumber::GENESIS, |saved| saved.batch);
+        let mut who = "the anchor".to_owned();
+        if !AnchoredBatches::are_all(&anchor, &last) {
+            let shown = last_batches_past(self, goal.max(stored))?.into_iter();
+            (goal, who) = shown.map(|(batch, who, _)| (batch, who)).max().unwrap_or((goal, who));
+        }
         let feed = chain.feed()?;
         let unfiled = goal.saturating_sub(lost_batches.len() as u64);
         let _the_store_may_have_them_by_now = chain.fetch(&feed, unfiled, *patience).await;
@@ -49,7 +55,7 @@ impl Recovery {
             AnchoredBatches::read(&anchor, &last, own.min(goal), lost_batches.len()).await?;
         ensure!(
             own >= unfiled,
-            "the anchor knows of batch {goal}, but the store, the relays and the followers end at batch {own}. A restore would need a ledger node's disk, or the files{}",
+            "{who} knows of batch {goal}, but the store, the relays and the followers end at batch {own}. A restore would need a ledger node's disk, or the files{}",
             anchored.ids_after(chain.newest().header())
         );
         let lost = &lost_batches[lost_batches.len() - goal.saturating_since(own) as usize..];

@@ -5,7 +5,7 @@
 //! | Taking and checking a backup, and checking a store | `backup`, `place`, `verifying`, `check`, `holes` |
 //! | Replacing a lost anchor or store | `next_anchor` |
 //! | The order of a restore, and a trial of one | `restore`, `drill` |
-//! | How far the lost ledger had got | `anchored`, `witnesses`, `machine` |
+//! | How far the lost ledger had got | `anchored`, `witnesses`, `last_batches`, `machine` |
 //! | Which ledger nodes can carry on | `survivors` |
 //! | Putting its history together | `chain`, `overlay`, `headers`, `old_disks`, `redo`, `trees` |
 //! | The new nodes | `start`, `install`, `swap`, `work` |
@@ -18,6 +18,7 @@ mod drill;
 mod headers;
 mod holes;
 mod install;
+mod last_batches;
 mod machine;
 mod next_anchor;
 mod old_disks;

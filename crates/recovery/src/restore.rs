@@ -34,6 +34,7 @@ use crate::anchored::{AnchoredBatches, last_slot};
 use crate::chain::Chain;
 use crate::folder::{self, Folder};
 use crate::install::{NewLedger, Start};
+use crate::last_batches::last_batches_past;
 use crate::old_disks::{OldLogs, salvage_archive};
 use crate::place::{Held, Place};
 use crate::redo::Redo;
@@ -515,7 +516,12 @@ impl Restore<'_> {
             }
             if witnesses.awaited.is_nobody() {
                 if !anchored.is_all {
-                    self.hear_last_batches(newest, &mut witnesses)?;
+                    for (batch, who, signed) in last_batches_past(self.cluster, newest)? {
+                        match signed {
+                            Some(signed) => witnesses.headers.push((who, signed)),
+                            None => witnesses.numbers.push((who, batch)),
+                        }
+                    }
                 }
                 witnesses.anchored = anchored;
                 let given = self.restoring.headers.iter().map(|one| ("--headers".to_owned(), *one));
@@ -530,13 +536,32 @@ impl Restore<'_> {
                 }
                 false => "",
             };
-            ensure!(
-                is_worth_waiting && retry.again().await,
-                "{}. Any of them may have held a later header. {advice}Start what is down, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer. If none of them has a later header, add --absent {}",
-                witnesses.awaited,
-                Vec::from_iter(witnesses.awaited.0.keys().cloned()).join(",")
-            );
+            if !(is_worth_waiting && retry.again().await) {
+                bail!(
+                    "{}. Any of them may have held a later header. {advice}{}",
+                    witnesses.awaited,
+                    self.way_past(&witnesses)?
+                );
+            }
         }
+    }
+
+    /// An auditor answers only through a relay. With none up it may well run, and be the last witness.
+    fn way_past(&self, witnesses: &Witnesses) -> Result<String> {
+        let roster = self.cluster.roster()?;
+        let names = Vec::from_iter(witnesses.awaited.0.keys().map(String::as_str));
+        let is_auditor = |name: &&str| roster.named(name).is_some_and(|it| it.role.is_auditor());
+        let is_any_up = witnesses.positions.iter().any(|node| node.role == Role::Relay);
+        let first = match roster.with_role(Role::Relay).next() {
+            Some(Member { name, .. }) if !is_any_up && names.iter().any(is_auditor) => format!(
+                "No relay is up, so even an auditor that runs cannot answer. First start one such as {name} at its address, from its folder here if its disk is lost, and give up no auditor until `rootbook status` has had time to show it. "
+            ),
+            _ => String::new(),
+        };
+        Ok(format!(
+            "{first}Start what is down, and run this again. Name those that are gone for good with --absent. A revoked auditor is one, since it cannot answer. If none of them has a later header, add --absent {}",
+            names.join(",")
+        ))
     }
 
     /// The last of `sealed` that may be applied. Those after `shown` are in nothing but a log,

@@ -6,12 +6,12 @@ use anyhow::{Context, Result, ensure};
 use rootbook_feed::MAX_HEADERS;
 use rootbook_follower::auditor::kept_header;
 use rootbook_io::ReadOnlyDisk;
-use rootbook_protocol::{BatchNumber, Encoded, Header, Published, Reader, SignedHeader};
+use rootbook_protocol::{BatchNumber, Header, SignedHeader};
 use rootbook_store::Life;
 
 use super::Restore;
 use crate::chain::{Chain, own_keys};
-use crate::trees::{Front, Trees, saved_batches};
+use crate::trees::{Front, Trees};
 use crate::witnesses::Witnesses;
 
 const COPY_A_FOLDER: &str = ". An open auditor or a stopped proof server may have it: copy its data/last-batches to the same place in its folder here";
@@ -41,35 +41,6 @@ impl Restore<'_> {
         let check = |header: &Header| self.require_no_rival(header, witnesses);
         trees.lengthen(chain, last, &self.cluster.secret()?, check).await;
         Ok(None)
-    }
-
-    /// Counts each follower's `last-batches` that is here as a witness of the batches past `newest`.
-    ///
-    /// An anchor that is too new cannot say that those were published, and the follower may be lost.
-    pub(super) fn hear_last_batches(
-        &self,
-        newest: BatchNumber,
-        witnesses: &mut Witnesses,
-    ) -> Result<()> {
-        let keyring = own_keys(self.cluster, &self.cluster.trust()?)?;
-        for (member, saved) in saved_batches(self.cluster)? {
-            let who = format!("{}'s data/last-batches", member.name);
-            let later = saved.batches().unwrap_or_default().split_off(&(newest + 1));
-            for batch in later.into_iter().rev() {
-                let front = saved.front(batch).ok();
-                let published = front.and_then(|it| Published::read(&mut Reader::new(&it)).ok());
-                match published.map(|it| it.signed) {
-                    Some(signed) if keyring.is_stolen(signed.header.key_id) => {}
-                    Some(signed) if keyring.check(&signed).is_ok() => {
-                        witnesses.headers.push((who, signed));
-                        break;
-                    }
-                    // A damaged file still shows by its name that there was such a batch.
-                    _ => witnesses.numbers.push((who.clone(), batch)),
-                }
-            }
-        }
-        Ok(())
     }
 
     /// A follower may have followed a thief. The chain must later reach whatever vouches here.

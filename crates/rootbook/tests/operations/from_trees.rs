@@ -116,6 +116,9 @@ fn copied_last_batches_are_not_passed_over_when_the_anchor_is_lost_too() {
     site.rename("copied", "c/auditor-1/data/last-batches");
     shell.run("anchor found -c c --lost --gone apart --anchor second").succeeds();
 
+    // The drill once went by the anchor alone.
+    assert_eq!(shell.run("restore -c c --drill --timeout 1 --json").json(0)["batch"], 4);
+    shell.run("restore -c c --timeout 1").fails_with("No relay is up");
     let restore = RESTORE.replace("relay-1,", "relay-1,prover-1,");
     site.rename("c/auditor-1/data/last-batches/2", "second-batch");
     shell.run(&restore).fails_with("auditor-1's data/last-batches knows of batch 4");
