@@ -6,7 +6,7 @@
 
 **Cause** Both went by the policy, which knows nothing of damage.
 
-**Fix** `pin` places the hold and then rebuilds the batch, with the reader of `rebuild`. If that fails, it exits 1 and the hold stands. `pins` looks for every object under each pin, and for the snapshot under each stretch. It says that the other batches are kept, which is all that it knows: only `check --store` reads them.
+**Fix** `pin` places the hold and then rebuilds the batch, with the reader of `rebuild`. If that fails, it exits 1 and the hold stands. `pins` looks for every object under each pin, with its asset list, which a first fix forgot, and for the snapshot under each stretch. It says that the other batches are kept, which is all that it knows: only `check --store` reads them.
 
 **Not chosen** Having `pin` only look for the objects. A flipped bit would pass, and a scrub of a large store takes a year to find it.
 

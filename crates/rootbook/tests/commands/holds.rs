@@ -268,4 +268,6 @@ fn a_batch_that_cannot_be_rebuilt_is_not_confirmed_by_pin_or_pins() {
     assert_eq!(pins()["missing"], json!([]));
     lose(Name::Batch(BatchNumber(3)));
     assert_eq!(pins()["missing"], json!([4]));
+    fs::remove_dir_all(shell.path("c/store/forever/assets")).unwrap();
+    assert_eq!(pins()["missing"], json!([2, 4]));
 }

@@ -163,7 +163,7 @@ impl Pins {
             let trouble = cosigned.doubt.map(|doubt| doubt.to_string());
             let is_served = kept.policy.served().contains(&batch);
             let row = Pinned::new(&header, until_ms, &cosigned.found, files);
-            anyhow::Ok((Pinned { trouble, is_served, ..row }, loss_under(kept, batch).await?))
+            anyhow::Ok((Pinned { trouble, is_served, ..row }, loss_under(kept, &header).await?))
         });
         let (rows, losses): (Vec<_>, Vec<_>) = rows.buffered(ROWS_AT_ONCE).try_collect().await?;
 
@@ -210,9 +210,13 @@ impl Pins {
     }
 }
 
-async fn loss_under(kept: &Kept, batch: BatchNumber) -> Result<Option<String>> {
-    let run = kept.policy.run_of(batch).expect("a held batch has a run");
-    match kept.store.require_objects_of(run, batch).await {
+async fn loss_under(kept: &Kept, header: &Header) -> Result<Option<String>> {
+    let run = kept.policy.run_of(header.batch).expect("a held batch has a run");
+    let look = async {
+        kept.store.require_objects_of(run, header.batch).await?;
+        kept.store.assets(header).await.map(drop)
+    };
+    match look.await {
         Err(loss) if loss.calls_for_another_copy() => Ok(Some(loss.to_string())),
         whole => Ok(whole.map(|()| None)?),
     }
