@@ -154,7 +154,6 @@ These were read in the code, unless they say that they were seen.
 
 | Lead on operations | Ground |
 |---|---|
-| After a lost anchor, the drill of a backup named batch 130, and `restore` reached 135 with the followers running. | Seen. |
 | After a restore on a MinIO of four, the store still lacked one small block 16 s later. | Seen once. |
 | A power cut of a proof server during `certificates use` left it on the old authority, and `retire` refused. | Seen three times. It may be the known node that is down over such a change. |
 | An interrupted `split-keys` from 0.3.0 leaves a `trust.json.edited` that nobody edited. | Seen at 42 of 88 points. |
