@@ -82,7 +82,9 @@ impl Control {
     pub async fn provers_to_outwait(&self) -> Result<Vec<String>> {
         let last_ms = |number| self.records().get(number)?.record().links_last_ms;
         let newest = self.records().due()?.saturating_sub(1);
-        let times = last_ms(newest).zip(newest.checked_sub(1).and_then(last_ms));
+        // A repeat makes a record too, and must wait as the first run would have.
+        let before = (0..newest).rev().map(last_ms).find(|before| *before != last_ms(newest));
+        let times = last_ms(newest).zip(before.flatten());
         if times.is_none_or(|(now, before)| now >= before) {
             return Ok(Vec::new());
         }
