@@ -165,9 +165,17 @@ These were read in the code, unless they say that they were seen.
 | Giving up that log needs one free block, for the checkpoint's draft. | Read. There was always room in the runs. |
 | A row of totals in a file of limits becomes the asset `TOTAL`. | Seen. |
 | The simulator now always has a small `backlog_entries`, so it never runs the default. | Read. |
-| `proofs-stop-roots-on-a-minio-of-four` had 5 of 40 roots late since slots are read by HEAD, and its control 2. | Seen on three busy cores, where the build before had 15. It needs a quiet machine. |
+| `proofs-stop-roots-on-a-minio-of-four` has given no verdict since slots are read by HEAD: 5 of 40 roots were late, and 2 in its control. | Seen on three busy cores, where the build before had 15. It needs a quiet machine. |
 | After a put-back in mid-sweep, a small block's part stayed lost until a scrub, and `check --store` exited 1 meanwhile. | Seen in two of six runs. |
 | One `restore` took over 150 s, at a load of over 400 on a stalled disk. | Seen once. |
+
+### Fixes that were not fully tried
+
+- The slow anchor ran at 800 proofs a second, and not at 20,000. Its script may fail because a server learns the allowance only about when the first batch is saved, or because a read of 1.5 s leaves a look under 1 s of slack.
+- No stored format of the ledger's rose after 0.4.0, so the log has never chosen between 0.4.0's and a newer one. Mend [the halt in a rolling upgrade](../docs/known-issues.md#roots-stop) before one does.
+- The Rust tests of the fixes for links and answers were not run against the unfixed code. No test has the minute's wait of `links --last`, or the uptime that is carried through a restart.
+- With two signers, `control sign` could set `links_ended_ms` in its closing record, so that no link that expires meanwhile is revived.
+- `BackupOld` and `StoreDamaged` were changed, and not run in a real Prometheus. No test types the runbook's steps for the loss of every machine.
 
 ## Behind the changed checks
 
