@@ -169,6 +169,16 @@ These were read in the code, unless they say that they were seen.
 | After a put-back in mid-sweep, a small block's part stayed lost until a scrub, and `check --store` exited 1 meanwhile. | Seen in two of six runs. |
 | One `restore` took over 150 s, at a load of over 400 on a stalled disk. | Seen once. |
 
+| Lead on the new Kafka reader and control record | Ground |
+|---|---|
+| `--from` after a truncation, or on a new topic, forgets the lost events' ids, so a producer that replays them doubles them. It drops held debits at or above it without naming them. | Read. |
+| `--held keep` past a truncation may hold an offset that is now another event or a marker. | Read. |
+| The reader never forgets a dead broker's address, whose stale epoch or topic id may outrank the others'. | Read. |
+| The clock of a held debit runs while the merge only waits for a slow partition. With a full note, one early debit also pauses the partition that has the credits. | Read. |
+| If an auditor stops between a proposal and its signature, `control sign` asks for flags that it does not take, though its record is in force. The author's command works with them. | Seen once. |
+| After a kill between a proposed revocation's records, nothing warned that the stolen key still counts. | Seen once. |
+| 0.4.0's `signing-key change` asks new ledger nodes for 60 s, and then says that the change is begun. | Seen once. |
+
 ### Fixes that were not fully tried
 
 - The slow anchor ran at 800 proofs a second, and not at 20,000. Its script may fail because a server learns the allowance only about when the first batch is saved, or because a read of 1.5 s leaves a look under 1 s of slack.

@@ -1,6 +1,6 @@
 # The checks that changed for 0.5.0
 
-Two models that had written none of these changes read them, to see whether any check had become weaker. They found none that had, and ran no Rust test. The changes in the last table have been read only by their authors.
+Four models that had written none of these changes read them, to see whether any check had become weaker. They ran no Rust test. [Five had](#weaker-and-not-yet-mended), and those are not mended yet.
 
 | Change | Verdict |
 |---|---|
@@ -14,21 +14,32 @@ Two models that had written none of these changes read them, to see whether any 
 | `cluster/notes.rs` reads notes by `note_of`. | As strict. |
 | `results_of_every_kind_give_the_slot_of_version_1` demands the very bytes. | Stricter. |
 | The slow anchor's script delays HEAD too, and its control is back at 0.3 s. | Stricter. It had been deleted as fixed, but failed 4 of 11 runs under load, and so is back. |
+| `two_people.rs` takes a proposal's name from the message, and expects a proposal where it expected "nothing is changed". | As strict. One person is still refused, and `past_terms.rs` signs such proposals. |
+| `anchor_away.rs` waits for the restarted etcd. `routes.rs` lets the approver call `GET /v1/control`. | As strict. |
+| The Kafka tests run on Apache Kafka, and 0.4.0's note is only decoded. | Stricter on the whole, but see below. |
+| Two scripts take the file to approve from the message. | As strict. Both still fail on 0.4.0. |
+| `Site::lose_last_batches` renames the folder that it removed. `commands/limits.rs` expects one more sentence from `outcome`. | As strict. |
 
 One test was wrong in itself. A new case in `control_record.rs` called a missing `links_ended_ms` a weakening, which let [a command of 0.4.0 jam the record](../bugs/command-of-the-last-release-revives-ended-links.md).
 
-## Still to be read
+## Weaker, and not yet mended
 
-| Change | Why it was made |
-|---|---|
-| `two_people.rs` takes a proposal's name from the message, and expects a proposal where it expected "nothing is changed". | Proposals are named by their content, and that refusal's advice caused a bug. |
-| `anchor_away.rs` waits for the restarted etcd. | It failed once under load. |
-| `routes.rs` lets the approver call `GET /v1/control`. `a_wrong_pin_is_tried_once` is unchanged, but shows less. | The approver follows the record. The rule for a PIN has a unit test. |
-| The Kafka tests run on Apache Kafka. That of aborted events has one move of the leader, where the mock had three crashes. SCRAM and a client certificate replace PLAIN. | Tansu and the mock are gone. |
-| `only_a_batch_that_leaves_old_arrivals_behind_is_dated_by_its_events` is deleted, and 0.4.0's note is only decoded. | A backlog is no longer dated by its events, and notes have a new version. |
-| Two tests of a halted proof server expect 503, and not 404. | A halted server is stale. |
-| `Site::lose_last_batches` renames the folder that it removed. | It raced with a running auditor. |
-| `commands/limits.rs` expects one more sentence from `outcome`. `commands/balancer.rs` has a time-out of 60 s. | |
-| The set-ups of three testers' scripts changed. Two take the file to approve from the message, and one no longer waits for an old proof server. | That file has a new name, and that server is no longer fed. |
+| Test | What it no longer shows | Wanted |
+|---|---|---|
+| `hsm::a_wrong_pin_is_tried_once` | That a wrong PIN is tried only once. By reading, every test passes without the guard in `log_in`. | A count of the logins |
+| Kafka's aborted events | A leader's crash. Three became one clean stop, and no partition is added under trades. | A kill for the move |
+| Kafka's `security.rs` | SASL PLAIN, which `--help` offers | A case for it |
+| `after_every_disk_is_lost` | A new connector after a restore | Both the running one and a new one |
+| The test of a backlog's date, which went with that behaviour | Nothing in its place shows that a backlog is dated by its close. | Such a test |
+
+The test of a topic that is made anew also leaves one case to a race, since it no longer freezes the connector.
+
+## Read only by their authors
+
+- Two tests of a halted proof server expect 503 and not 404, since such a server is stale.
+- `commands/balancer.rs` has a time-out of 60 s.
+- The script for an older proof server that honours ended links no longer waits for that server, which is not fed.
+- Testers' Kafka scripts were also run with their set-up on Apache Kafka.
+- `b2d1f38e` closed two races in the Kafka tests, and `f44a8ecd` has the simulated operator repeat an enrolment.
 
 A script that delays or counts only the GETs of a MinIO's slots no longer sees them, unless its proxy hides that it is MinIO.

@@ -97,3 +97,28 @@ It found that a restart can still halt old ledger nodes beside one upgraded foll
 | About 2,370 proofs with the anchor 0 to 30 s away | None was lost, and the slowest took 2.83 s. While it was slow, none was fresh at an old root. |
 
 It did not reach full or locked stores in a sweep, Kafka's notes through a restore, or upgrades from `19374bec`.
+
+### The tester of the Kafka reader
+
+It ran one node of Apache Kafka, and found five faults. One of them, a slow read of many partitions, is new, and a stall at a restart has become likelier.
+
+| Ran | Held |
+|---|---|
+| An upgrade from 0.4.0 with aborted transactions, 30 held debits and 90 repeats, and then with every record expired | The balances were right. |
+| Two runs of 70 s with 29 kills and pauses, under limits, early debits, repeats and aborts | The roots matched, and each of 53 events over a limit went to the approver alone. |
+| Three connections that were dropped in silence | Roots came again after about 6 s. |
+
+It did not reach several brokers, unclean elections, TLS, `--remake` or restores.
+
+### The tester of the control record
+
+It found four faults, all new. Three take a folder, a command or a signer of 0.4.0.
+
+| Ran | Held |
+|---|---|
+| Eight moves of a group that two people signed at once from two copies, six with both killed | No receipt was lost. |
+| A stolen auditor's replacement, killed twice and finished by a third person | It finished. |
+| One person's tries to lower a demand, plant a trust file or change the signing key | Each was refused or ignored. |
+| An upgraded cluster of 0.3.0, and servers of 0.4.0, through a rise and a revocation | All 17 receipts verified. |
+
+It did not reach authorities, tokens, the HSM, an absent anchor, restores, buckets or etcd.
