@@ -122,3 +122,7 @@ It found four faults, all new. Three take a folder, a command or a signer of 0.4
 | An upgraded cluster of 0.3.0, and servers of 0.4.0, through a rise and a revocation | All 17 receipts verified. |
 
 It did not reach authorities, tokens, the HSM, an absent anchor, restores, buckets or etcd.
+
+### The testers of answers and of restores
+
+At `a8d5c0d4`, one found three gaps in the lease on links' setting and the refusal to feed old proof servers. The other found one in `can-stop`, and a new one in how `restore` files trust files. What held in their runs is not recorded here.
