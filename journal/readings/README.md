@@ -15,7 +15,7 @@ The figures count finds of every kind: 54 in all. Each is mended, one of them on
 **The fall is weaker evidence than it looks.** The later readings were shorter and narrower: the fourth had ten minutes, and read mostly the third's
 fixes. The fixes for its two finds were tested, and not read again.
 
-A later reading, of [the design page](design-page.md), asked only whether a newcomer can follow it. Another [ran the manual](manual-trial.md) as a new user would, and that was [repeated for 0.4.0](manual-trial-0-4-0.md). A third read [the checks that changed with the store](changed-checks.md). A fourth held the store against [the services' documents](services.md). A fifth read [the excuses and changed checks again](changed-checks-again.md). A sixth read [the later changes to them](changed-checks-third.md). A seventh tried to break [the early slot](early-slot.md). An eighth read [the checks that changed for 0.4](changed-checks-for-0-4.md). A ninth read [later checks, and the riskiest changes](changed-checks-fourth.md). [The last changes before 0.4.0](changes-for-0-4-0.md) were read and tried too. Four more read [checks that changed for 0.5.0](changed-checks-for-0-5.md).
+A later reading, of [the design page](design-page.md), asked only whether a newcomer can follow it. Another [ran the manual](manual-trial.md) as a new user would, and that was [repeated for 0.4.0](manual-trial-0-4-0.md). A third read [the checks that changed with the store](changed-checks.md). A fourth held the store against [the services' documents](services.md). A fifth read [the excuses and changed checks again](changed-checks-again.md). A sixth read [the later changes to them](changed-checks-third.md). A seventh tried to break [the early slot](early-slot.md). An eighth read [the checks that changed for 0.4](changed-checks-for-0-4.md). A ninth read [later checks, and the riskiest changes](changed-checks-fourth.md). [The last changes before 0.4.0](changes-for-0-4-0.md) were read and tried too. Five more read [checks that changed for 0.5.0](changed-checks-for-0-5.md).
 
 ## What the finds say about the method
 

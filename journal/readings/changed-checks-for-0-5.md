@@ -1,6 +1,6 @@
 # The checks that changed for 0.5.0
 
-Four models that had written none of these changes read them, to see whether any check had become weaker. They ran no Rust test. [Five had](#weaker-and-not-yet-mended), and those are not mended yet.
+Five models that had written none of these changes read them, to see whether any check had become weaker. They ran no Rust test. [Five had](#weaker-and-not-yet-mended), and those are not mended yet.
 
 | Change | Verdict |
 |---|---|
@@ -19,6 +19,8 @@ Four models that had written none of these changes read them, to see whether any
 | The Kafka tests run on Apache Kafka, and 0.4.0's note is only decoded. | Stricter on the whole, but see below. |
 | Two scripts take the file to approve from the message. | As strict. Both still fail on 0.4.0. |
 | `Site::lose_last_batches` renames the folder that it removed. `commands/limits.rs` expects one more sentence from `outcome`. | As strict. |
+| The test of withdrawals demands the line "In force". | Stricter. |
+| The simulated operator repeats an enrolment that left no roster. | As strict. But it goes by the missing file and not by the message, so an enrolment that said "done" and wrote none would be mended in silence. |
 
 One test was wrong in itself. A new case in `control_record.rs` called a missing `links_ended_ms` a weakening, which let [a command of 0.4.0 jam the record](../bugs/command-of-the-last-release-revives-ended-links.md).
 
@@ -40,6 +42,6 @@ The test of a topic that is made anew also leaves one case to a race, since it n
 - `commands/balancer.rs` has a time-out of 60 s.
 - The script for an older proof server that honours ended links no longer waits for that server, which is not fed.
 - Testers' Kafka scripts were also run with their set-up on Apache Kafka.
-- `b2d1f38e` closed two races in the Kafka tests, and `f44a8ecd` has the simulated operator repeat an enrolment.
+- `b2d1f38e` closed two races in the Kafka tests.
 
 A script that delays or counts only the GETs of a MinIO's slots no longer sees them, unless its proxy hides that it is MinIO.
