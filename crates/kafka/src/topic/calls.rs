@@ -50,6 +50,26 @@ pub(super) struct Calls {
     pub topic: String,
     /// For the next fetch from each address. Only a slow line can tell how long it needs.
     patience: Mutex<HashMap<String, Duration>>,
+    shares: Mutex<Shares>,
+}
+
+/// How much of a fetch each partition may have. Even shares soon hear from them all on a slow line.
+/// But only the first gets a producer's batch that is larger, so a fetch would bring just that one.
+#[derive(Default)]
+struct Shares {
+    largest_batch: i32,
+}
+
+impl Shares {
+    fn among(&self, partitions: usize) -> i32 {
+        (FETCH_BYTES / partitions as i32).max(self.largest_batch)
+    }
+
+    fn note_answer(&mut self, share: i32, bytes: usize) {
+        if bytes > share as usize {
+            self.largest_batch = self.largest_batch.max(bytes.min(FETCH_BYTES as usize) as i32);
+        }
+    }
 }
 
 fn accepted(code: ErrorCode) -> Result<(), KrafkaError> {
@@ -74,7 +94,7 @@ async fn call<Answer: VersionedDecode>(
 
 impl Calls {
     pub fn new(kafka: Kafka, topic: String) -> Self {
-        Self { kafka, topic, patience: Mutex::default() }
+        Self { kafka, topic, patience: Mutex::default(), shares: Mutex::default() }
     }
 
     /// A broker answers in order, so short calls do not share the fetches' connection.
@@ -125,13 +145,14 @@ impl Calls {
     ) -> Result<Vec<FetchPartitionResponse>, KrafkaError> {
         let mut topic = FetchTopicRequest::default();
         topic.topic_id = Some(id);
+        let share = self.shares.lock().among(asks.len());
         for Ask { partition, leader_epoch, cursor } in asks {
             let mut ask = FetchPartitionRequest::default();
             ask.partition = *partition as i32;
             ask.current_leader_epoch = *leader_epoch;
             ask.fetch_offset = cursor.offset as i64;
             ask.last_fetched_epoch = cursor.epoch.unwrap_or(-1);
-            ask.partition_max_bytes = FETCH_BYTES / asks.len() as i32;
+            ask.partition_max_bytes = share;
             topic.partitions.push(ask);
         }
         let mut request = FetchRequest::default();
@@ -149,6 +170,26 @@ impl Calls {
         self.patience.lock().insert(address.to_owned(), next);
         let answer = answer?;
         accepted(answer.error_code)?;
-        Ok(answer.responses.into_iter().flat_map(|topic| topic.partitions).collect())
+        let answers = Vec::from_iter(answer.responses.into_iter().flat_map(|it| it.partitions));
+        for records in answers.iter().filter_map(|it| it.records.as_ref()) {
+            self.shares.lock().note_answer(share, records.len());
+        }
+        Ok(answers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_share_grows_to_hold_a_producers_batch_and_no_further() {
+        let mut shares = Shares::default();
+        assert_eq!(shares.among(128), 8192);
+        shares.note_answer(8192, 15_000);
+        shares.note_answer(FETCH_BYTES, 900_000);
+        assert_eq!([128, 2].map(|count| shares.among(count)), [15_000, FETCH_BYTES / 2]);
+        shares.note_answer(15_000, 5 << 20);
+        assert_eq!(shares.among(128), FETCH_BYTES);
     }
 }
