@@ -24,7 +24,7 @@ pub(super) struct Queue {
     pub read_to: u64,
     /// When a fetch last began that reached the partition's end.
     pub was_at_end: Option<Duration>,
-    /// The later of that and the last record's arrival.
+    /// The latest of that, the last record's arrival, and the last time that it was too full to ask for.
     pub was_heard: Option<Duration>,
     /// Whether a transaction that stays open hides later events.
     pub is_blocked: bool,

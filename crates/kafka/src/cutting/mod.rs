@@ -251,6 +251,11 @@ impl Cutter {
         self.queues[partition].weight() > QUEUED_WEIGHT / self.queues.len()
     }
 
+    /// A partition that is not asked cannot be silent. One batch may take all that it has queued.
+    pub fn note_unasked(&mut self, partition: usize, now: Duration) {
+        self.queues[partition].was_heard = Some(now);
+    }
+
     /// A partition that keeps a batch from being made: it is not read up to the last cut, or it has
     /// no record to give and was not heard from since `since`.
     pub fn awaited(&self, since: Duration) -> Option<usize> {

@@ -128,13 +128,14 @@ impl Feed<'_> {
         busy: &BTreeSet<String>,
     ) -> Result<BTreeMap<&'a str, Vec<Ask>>, Ended> {
         let mut plan = BTreeMap::<_, Vec<_>>::new();
-        let (cutter, now) = (self.shared.cutter.lock(), self.shared.now());
+        let (mut cutter, now) = (self.shared.cutter.lock(), self.shared.now());
         for (partition, (progress, leader)) in
             self.partitions.iter().zip(&layout.leaders).enumerate()
         {
             match &leader.address {
+                _ if cutter.is_backed_up(partition) => cutter.note_unasked(partition, now),
                 Some(address) if busy.contains(address) => {}
-                _ if progress.retry > now || cutter.is_backed_up(partition) => {}
+                _ if progress.retry > now => {}
                 Some(address) => {
                     let ask =
                         Ask { partition, leader_epoch: leader.epoch, cursor: progress.cursor };

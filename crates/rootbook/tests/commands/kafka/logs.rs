@@ -37,6 +37,20 @@ fn a_quiet_partition_stops_no_root_and_a_silent_broker_stops_all() {
     expect_balances(&shell, &[("kim", 2)]);
 }
 
+/// A partition that was too full to ask for passed for silent once a batch had taken its queue.
+#[test]
+fn a_restart_on_a_backlog_in_one_of_many_partitions_saves_it() {
+    let broker = Broker::real(24);
+    let shell = Shell::with_cluster(ALONE);
+    let _up = shell.up();
+    let running = shell.start(&connector(&broker, ""));
+    await_batches(&shell, 1);
+    running.stop(Signal::TERM);
+    broker.send_together(0, &Vec::from_iter((0..60_000).map(|id| deposit(&id.to_string(), "kim"))));
+    let _running = shell.start(&connector(&broker, ""));
+    expect_balances(&shell, &[("kim", 60_000)]);
+}
+
 #[test]
 fn aborted_events_are_left_out_through_moved_leaders_and_new_partitions() {
     let mut nodes = Nodes::new();
