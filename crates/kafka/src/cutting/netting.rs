@@ -50,14 +50,13 @@ pub(super) fn find(items: &[Item], limits: &BatchLimits) -> Option<Keep> {
             }
         }
     }
-    if walks.values().any(|walk| walk.is_rejected()) {
-        return None;
-    }
-    if let Some(run) = walks.values().filter_map(|walk| walk.breach).min_by_key(|run| run.last) {
+    // First, since an approval for another asset would pass these too.
+    let hidden = walks.values().filter(|walk| !walk.is_rejected()).filter_map(|walk| walk.breach);
+    if let Some(run) = hidden.min_by_key(|run| run.last) {
         let is_first = items[..run.first].iter().all(|item| item.sent().is_none());
         return Some(Keep::First(if is_first { run.last + 1 } else { run.first }));
     }
-    if came_together(items) {
+    if walks.values().any(|walk| walk.is_rejected()) || came_together(items) {
         return None;
     }
     if let Some(keep) = by_partition.values().find_map(spread_breach) {

@@ -33,6 +33,8 @@ pub struct Ledger {
     pub lost_answers: f64,
     /// Of BTC, unless the batch is `approved`.
     pub most_in: Option<i128>,
+    /// A `most_in` for [`TRACE`] that only the connector goes by.
+    pub most_traced: Option<i128>,
     pub most_owed: Option<i128>,
     pub approved: Option<(usize, Vec<Change>)>,
 }
@@ -59,7 +61,10 @@ impl Ledger {
         };
         BatchLimits {
             listed: [("BTC".parse().unwrap(), btc)].into(),
-            others: Some(AssetLimits::default()),
+            others: Some(AssetLimits {
+                most_in: self.most_traced.map(units),
+                ..AssetLimits::default()
+            }),
         }
     }
 

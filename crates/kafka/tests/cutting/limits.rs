@@ -46,6 +46,15 @@ fn no_later_event_of_a_backlog_shares_a_batch_with_a_wrong_deposit() {
     }
 }
 
+/// The ledger names only the other asset, and an approval for that once passed the run too.
+#[test]
+fn a_run_that_is_netted_away_waits_though_another_asset_breaks_a_limit() {
+    let mut world = backlog(|_| 7, 1, &[6, 6, -6, -6]);
+    (world.ledger.most_in, world.ledger.most_traced) = (Some(10), Some(3));
+    drain(&mut world, 4, false);
+    assert_eq!(world.waited, [["0", "1"]]);
+}
+
 /// Stamps the nth event, which came 5 s after the one before.
 type Clock = fn(i64) -> i64;
 
