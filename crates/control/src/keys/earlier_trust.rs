@@ -83,7 +83,10 @@ impl Shelf {
         of_terms.sort_by_key(|file| file.last_batch);
         of_terms.iter().for_each(|file| self.keep(newest, &file.trust, file.last_batch));
         if let Some(last_rise) = of_terms.last() {
-            self.cut_back(newest, last_rise.last_batch);
+            let known = published.map(files_of_terms).unwrap_or_default();
+            let is_new = published.is_some()
+                && known.iter().all(|file| file.last_batch != last_rise.last_batch);
+            self.cut_back(newest, last_rise.last_batch, is_new);
         }
         let is_news = |now: &&Auditor| {
             let mut before = published.into_iter().flat_map(|it| &it.auditors);
@@ -104,10 +107,15 @@ impl Shelf {
 
     /// Nothing that asks for less than `newest` was in force after `last_rise`, whatever a file's name says.
     /// Such a file is written over, so that its published copy is too.
-    fn cut_back(&mut self, newest: &Trust, last_rise: BatchNumber) {
+    ///
+    /// But 0.4.0 noted no rise when an auditor left a group, and its file is then the only copy of those
+    /// terms. So unless the rise `is_new`, only a lower count shows a file to be false.
+    fn cut_back(&mut self, newest: &Trust, last_rise: BatchNumber, is_new: bool) {
         for (name, file) in self.0.clone() {
+            let demands_less =
+                newest.require.iter().any(|one| file.demand_like(one) < one.at_least);
             if let Some(last) = last_batch_in(&name).filter(|last| *last > last_rise)
-                && !is_as_lax(newest, &file)
+                && (demands_less || is_new && !is_as_lax(newest, &file))
             {
                 self.keep(newest, &file, last_rise);
                 let ended = EarlierTrust::ending(newest.clone(), last).trust;

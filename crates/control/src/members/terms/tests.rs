@@ -226,3 +226,26 @@ fn one_person_can_claim_no_past_but_the_one_that_was() {
         assert!(world.needs_two(&world.next(trust)));
     }
 }
+
+/// Release 0.4.0 kept a file when an auditor left a group, and noted no term for it.
+#[test]
+fn a_file_that_differs_only_in_a_groups_members_outlasts_later_records() {
+    let mut world = World::new(0);
+    let mut trust = world.trust();
+    trust.auditors[0].groups.push(GROUP.into());
+    trust.require.last_mut().unwrap().at_least = 1;
+    world.newest = BatchNumber(1);
+    world.change(trust);
+    let before = world.trust();
+    assert!(!rootbook_client::trust_files::files_of_terms(&before).is_empty());
+
+    let mut after = before.clone();
+    after.auditors[0].groups.retain(|group| group != GROUP);
+    after.auditors[1].groups.push(GROUP.into());
+    let mut shelf = Shelf::default();
+    shelf.keep(&after, &before, BatchNumber(9));
+    shelf.follow(&after, Some(&after));
+    let cosigners = [key(0), key(2)];
+    assert!(!passes(&after, BatchNumber(5), &cosigners));
+    assert!(shelf.ended().iter().any(|file| passes(&file.trust, BatchNumber(5), &cosigners)));
+}
