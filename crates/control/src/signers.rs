@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rootbook_protocol::{Digest, PublicKey, SigningKey, Trust};
 use rootbook_rpc::{ADMIN, ControlRefusal, HistoryOrder, NodeKey, Roster, SignedRecord, Signer};
 use rootbook_store::Command;
+use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Readers};
 use crate::{Change, Control, Refused};
@@ -27,6 +28,12 @@ pub fn make_signer(file: &Path, key: &NodeKey) -> Result<PublicKey> {
     files::replace(file, key.to_pem(), Readers::Owner).map(|()| PublicKey(key.public()))
 }
 
+/// It is no bare record, which 0.4.0 would sign without taking the steps that must follow, such as a revocation.
+#[derive(Serialize, Deserialize)]
+struct ProposalFile {
+    proposal: SignedRecord,
+}
+
 /// The command that the second person is given so names the very change that it makes.
 fn file_name_of(proposal: &SignedRecord) -> String {
     format!("proposal-{}-{}.json", proposal.number(), proposal.digest())
@@ -34,7 +41,7 @@ fn file_name_of(proposal: &SignedRecord) -> String {
 
 /// Fails unless the file has the proposal that it is named for.
 pub fn read_proposal(file: &Path) -> Result<SignedRecord> {
-    let proposal = files::parse(file, |text| SignedRecord::decode(text.as_bytes()))?;
+    let ProposalFile { proposal } = files::parse(file, |text| serde_json::from_str(text))?;
     ensure!(
         file.file_name().is_some_and(|name| *name == *file_name_of(&proposal)),
         "{} does not have the proposal that its name says. If you renamed it, give it back the name \
@@ -133,7 +140,8 @@ impl Control {
             Err(ControlRefusal::Unsigned) => bail!(no_signer(&self.signers()?.0)),
             Err(ControlRefusal::NeedsSecondSigner { weakening }) => {
                 let proposal = self.top().file(&file_name_of(&signed));
-                files::replace(&proposal, signed.encode(), Readers::Owner)?;
+                let text = serde_json::to_vec(&ProposalFile { proposal: signed })?;
+                files::replace(&proposal, text, Readers::Owner)?;
                 bail!(Refused::NeedsSecondSigner { weakening, proposal })
             }
             Err(refusal) => Err(refusal).context("the change is refused"),

@@ -55,6 +55,9 @@ async fn weakening_takes_two_and_revoking_one() {
     let proposal = propose(&mut site, "retention --keep 30days");
     run_as(&mut site, "ann", &format!("control sign {proposal}")).fails_with("second person");
     assert!(run_as(&mut site, "", "retention --json").json(0)["keep_ms"].as_u64() > Some(1 << 37));
+    // Release 0.4.0 signs any bare record, and takes none of the steps that follow.
+    let file = std::fs::read(site.shell.path(&proposal)).unwrap();
+    assert!(rootbook_rpc::SignedRecord::decode(&file).is_err());
     let made = run_as(&mut site, "bo", &format!("control sign {proposal} --json")).json(0);
     assert_eq!(
         (&made["by"], &made["what"]),
