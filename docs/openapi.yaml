@@ -1016,6 +1016,7 @@ components:
         stored_earlier: {type: integer, description: "Until the store has answered: a batch that it had some time before."}
         queue_lacks_inodes: {type: boolean, description: "It takes no batch, since those that wait for the store have used up its inodes."}
         store_trouble: {type: string, description: "For people: why it cannot store batches, if it cannot."}
+        approved: {type: array, items: {type: integer, minimum: 0}, description: "From the leader: the ids that have an approval."}
         signing_keys: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
         rejected: {type: string, description: "For people: the first id after the last saved one that was rejected, and why, or the exchange's own reason for stopping. Auditors are not told."}
         witnessed: {type: boolean, description: Whether somebody has vouched since its start that its history is not an old one.}
