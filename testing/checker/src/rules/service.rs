@@ -12,6 +12,8 @@ use crate::record::{Ask, Fault, NEVER, Record, Reply, Span, Time};
 
 /// How a server says that it is overloaded.
 const OVERLOADED: &str = "at its limit";
+/// By promise 3, a stale server says this with a 503 where a fresh one says 404.
+const LACKS_AND_IS_STALE: [&str; 2] = ["is not here yet", "is stale"];
 const SEAL_TO_HEADER_US: Time = 1_000_000;
 
 #[derive(Default)]
@@ -84,10 +86,13 @@ impl Server {
         let refused = |how: &str| Some((Rule::GoodRequestRefused, format!("{how}, for no cause")));
         match (&ask.reply, ask.batch, ask.reply.position()) {
             (Reply::Silence, ..) if is_timed && is_owed() => refused("silence"),
-            (Reply::Refused(503, words), ..) if !words.contains(OVERLOADED) && is_owed() => {
-                refused(words)
+            (Reply::Refused(status, words), Some(batch), _)
+                if *status == 404
+                    || *status == 503 && LACKS_AND_IS_STALE.iter().all(|it| words.contains(it)) =>
+            {
+                refused(words).filter(|_| self.spared.gave(batch.., ask.span))
             }
-            (Reply::Refused(404, words), Some(batch), _) if self.spared.gave(batch.., ask.span) => {
+            (Reply::Refused(503, words), ..) if !words.contains(OVERLOADED) && is_owed() => {
                 refused(words)
             }
             (_, None, Some(it))

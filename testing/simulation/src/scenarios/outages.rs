@@ -3,7 +3,7 @@
 use anyhow::Result;
 use rootbook_rpc::State::Down;
 
-use crate::script::Proof::{Fresh, NotYet, Stale};
+use crate::script::Proof::{Fresh, Stale, Unavailable};
 use crate::script::Told::Saved;
 use crate::script::{Scenario, Script};
 
@@ -40,7 +40,7 @@ fn a_proof_server_that_is_cut_off_says_stale(s: &mut Script) -> Result<()> {
         s.submit(id, Saved)?;
     }
     s.throughout(3, |s| s.prove("prover-1", None, Stale))?;
-    s.prove("prover-1", Some(5), NotYet)?;
+    s.prove("prover-1", Some(5), Unavailable)?;
     s.prove("prover-2", Some(5), Fresh)?;
     s.heal()?;
     s.within(10, |s| s.prove("prover-1", Some(5), Fresh))
