@@ -20,7 +20,7 @@
 
 That costs a `dismiss` behind a folder, or 3 s behind a bucket, when most ledger nodes restart before a server's replaced disk is level. Three older tests had an emptied relay beside a level exchange, which no longer passes unasked. They keep their assertions, on disks without these marks.
 
-The mark at first had only the name, so a server that was added under a removed one's name held up a plain restart. A model that tested the fix found that, before any release: `a_server_with_the_name_of_a_removed_one_holds_up_no_start`.
+The mark at first had only the name, so a server that was added under a removed one's name held up a plain restart. A model that tested the fix found that, before any release: `a_server_that_replaces_a_removed_one_has_a_new_name_and_holds_up_no_start`.
 
 **The auditor** cannot join through a relay alone, but had the same hole if a ledger node that was behind served it, or if the ledger was lost while it caught up. Users may hold receipts that it cosigned. It now writes the same mark and shows it in its report, until it has accepted the batch that the ledger names as its newest. `restore` wants `--absent` for such an auditor, and for any empty one, however few they are. A cold start counts it as it does an empty one, so that it needs `dismiss` if such auditors could have made a receipt. The tests are `an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_restore` and `an_auditor_that_one_ledger_node_of_three_has_refilled_is_no_witness_for_a_start`. The Python and TypeScript auditors keep the same mark, and all three say `is_unconfirmed` either way.
 

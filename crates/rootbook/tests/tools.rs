@@ -14,7 +14,9 @@ fn test_crates_in(program: &str) -> Vec<String> {
     let testing = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing"));
     let names: Vec<_> = testing
         .unwrap()
-        .map(|it| format!("rootbook_{}", it.unwrap().file_name().display()))
+        .map(Result::unwrap)
+        .filter(|it| it.path().join("Cargo.toml").exists())
+        .map(|it| format!("rootbook_{}", it.file_name().display()))
         .collect();
     let (finder, bytes) = (AhoCorasick::new(&names).unwrap(), fs::read(program).unwrap());
     let mut found: Vec<_> = finder.find_iter(&bytes).map(|hit| hit.pattern().as_usize()).collect();

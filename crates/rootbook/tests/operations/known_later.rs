@@ -273,17 +273,18 @@ fn a_server_with_a_new_disk_is_no_witness_for_a_start() {
     eventually("it is a witness again", || !mark.exists());
 }
 
-/// The ledger's note of the removed one went by the name alone, and so asked about a first disk.
+/// The ledger's notes go by name, so a name given again would raise doubts about a first disk.
 #[test]
-fn a_server_with_the_name_of_a_removed_one_holds_up_no_start() {
+fn a_server_that_replaces_a_removed_one_has_a_new_name_and_holds_up_no_start() {
     let site = Site::running("--ledgers 3 --relays 2 --provers 1 --auditors 0 --slice-bits 0");
     site.wait_until_servers_are_witnesses();
     eventually("it is removed", || site.shell.run("relay remove -c c relay-1").code == Some(0));
     site.stop("relay-1", Signal::TERM);
     fs::remove_dir_all(site.shell.path("c/relay-1")).unwrap();
     site.shell.run(&format!("relay add -c c --at 127.0.0.1:{}", own_ports())).succeeds();
+    assert!(!site.shell.path("c/relay-1").exists());
     stop(&site, &LEDGERS);
-    site.start("relay-1");
+    site.start("relay-3");
     start(&site, &LEDGERS);
     site.pay(1);
     site.wait_until_level();
