@@ -196,6 +196,12 @@ These come from [three](readings/changed-checks.md) [separate](readings/changed-
 - The simulator missed the planted bug `2-discard-keeps-hashes` in 100 seeds.
 - `plant-bugs --check` does not compile the patches.
 
+## Read in the code of restores and backups
+
+- With only some of the `ROOTBOOK_BACKUP_` variables set, the rest may fall to the library's defaults, which are AWS's.
+- A restore that is killed between regaining a pin and serving it may never serve it, since its repeat finds the pin held.
+- `data/scrub-faults` may outlast its chapter, or the store.
+
 ## Rare cases and details
 
 These held at 0.4.0, when [the manual](manual.md) was cut down to the usual cases. Each heading names the section that had them.

@@ -43,5 +43,8 @@ The test of a topic that is made anew also leaves one case to a race, since it n
 - The script for an older proof server that honours ended links no longer waits for that server, which is not fed.
 - Testers' Kafka scripts were also run with their set-up on Apache Kafka.
 - `b2d1f38e` closed two races in the Kafka tests.
+- The checker, and the scenario of a proof server that is cut off, expect a stale server's 503 for a batch that it lacks, as promise 3 says. The checker judges it by the rule for the 404.
+- The test of a server with a removed one's name now demands a new name, since no command gives one again. So no test reaches a name that 0.4.0 gave twice.
+- The search for test tools in `rootbook` takes only crates from `testing/`, whose `kafka` folder is none.
 
 A script that delays or counts only the GETs of a MinIO's slots no longer sees them, unless its proxy hides that it is MinIO.

@@ -125,4 +125,4 @@ It did not reach authorities, tokens, the HSM, an absent anchor, restores, bucke
 
 ### The testers of answers and of restores
 
-At `a8d5c0d4`, one found three gaps in the lease on links' setting and the refusal to feed old proof servers. The other found one in `can-stop`, and a new one in how `restore` files trust files. What held in their runs is not recorded here.
+At `a8d5c0d4`, one found three gaps in the lease on links' setting and the refusal to feed old proof servers. The other found one in `can-stop`, and a new one in how `restore` files trust files. In the latter's runs `check` passed sound data of 0.3.0 and 0.4.0, the drill passed 12 of 12 beside batches, and a backup restored a lost bucket. It did not reach a backup on a second server.
